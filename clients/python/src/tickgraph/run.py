@@ -163,7 +163,7 @@ class Run:
         """Returns the latest takeovers, replays, migrations and pauses."""
         return pd.DataFrame(
             self._session.send_request("GET", f"{self._path}/events"),
-            columns=["time", "type", "shard", "from_tick", "to_tick", "worker", "detail"],
+            columns=["time", "type", "shard", "from_tick", "to_tick", "worker", "detail", "lost_millis"],
         )
 
     def download_results(

@@ -45,6 +45,11 @@ final class SimulatedCommitLog {
         return state;
     }
 
+    /** Returns an empty string without a leader. */
+    String getLeaderName() {
+        return leaderName;
+    }
+
     CommitLog<ClusterState, Command> createView(SimulatedProcess process) {
         var view = new View(
                 process,

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.check;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.EventStatus;
@@ -54,6 +55,7 @@ record RunProbe(HttpClient httpClient, String url, String token, long runId) {
                 EventStatus[].class,
                 events -> new Response.Events(Arrays.stream(events)
                         .filter(event -> event.type().equals("resume"))
+                        .filter(event -> !event.detail().startsWith(RunEvent.USER_REQUEST_PREFIX))
                         .map(EventStatus::fromTick)
                         .toList()));
     }

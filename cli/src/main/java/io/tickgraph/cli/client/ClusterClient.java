@@ -11,6 +11,7 @@ import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunLabels;
+import io.tickgraph.protocol.state.ScenarioSource;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.AuditStatus;
@@ -176,7 +177,9 @@ public final class ClusterClient implements AutoCloseable {
                         vertexIdsChecked,
                         labels.name(),
                         labels.owner(),
-                        labels.priority().formatName()));
+                        labels.priority().formatName(),
+                        labels.source().name(),
+                        labels.source().overrides()));
     }
 
     /**
@@ -190,7 +193,7 @@ public final class ClusterClient implements AutoCloseable {
                         getInputs(parentRunId).segments().getLast().scenarioJson())
                 .asNewRun()
                 .withOverrides(overrides, Path.of(""));
-        return forkRun(requestId, parentRunId, tick, scenario, labels);
+        return forkRun(requestId, parentRunId, tick, scenario, labels.withSource(new ScenarioSource("", overrides)));
     }
 
     /** Queues a fork that continues under {@code scenario}, or returns the run that has {@code requestId}. */
@@ -210,7 +213,11 @@ public final class ClusterClient implements AutoCloseable {
                         false,
                         labels.name(),
                         labels.owner(),
-                        labels.priority().formatName()));
+                        labels.priority().formatName(),
+                        labels.source().name().isEmpty()
+                                ? null
+                                : labels.source().name(),
+                        labels.source().overrides()));
     }
 
     public List<RunStatus> listRuns() throws IOException {

@@ -128,8 +128,8 @@ public final class RunCommand implements Callable<Integer> {
     }
 
     private Path getOutputDirectory() {
-        String scenarioName = String.valueOf(inputs.scenarioFile.getFileName()).replaceFirst("\\.toml$", "");
-        return Objects.requireNonNullElse(outputDirectory, Path.of(scenarioName + "-results"));
+        return Objects.requireNonNullElse(
+                outputDirectory, Path.of(inputs.describeSource().name() + "-results"));
     }
 
     private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
@@ -164,6 +164,6 @@ public final class RunCommand implements Callable<Integer> {
                 StoredGraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(),
                 scenario,
                 vertexIdsChecked,
-                labels.parseLabels());
+                labels.parseLabels().withSource(inputs.describeSource()));
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.run;
 
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.protocol.state.ScenarioSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,5 +24,9 @@ final class ScenarioOptions {
 
     Scenario readScenario() {
         return Scenario.readFile(scenarioFile, overrides);
+    }
+
+    ScenarioSource describeSource() {
+        return new ScenarioSource(String.valueOf(scenarioFile.getFileName()).replaceFirst("\\.toml$", ""), overrides);
     }
 }

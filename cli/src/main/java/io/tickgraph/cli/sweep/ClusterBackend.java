@@ -136,15 +136,16 @@ final class ClusterBackend implements RunBackend {
 
     /** Returns the run id. */
     private long completeRun(RunTask task) throws IOException {
+        RunLabels taskLabels = labels.withSource(task.source());
         RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
         RunStatus submitted = forkPoint == null
-                ? client.submitRun(createRequestId(task), graphId, task.scenario(), false, labels)
+                ? client.submitRun(createRequestId(task), graphId, task.scenario(), false, taskLabels)
                 : client.forkRun(
                         createRequestId(task),
                         completeRun(forkPoint.parent()),
                         forkPoint.tick(),
                         task.scenario(),
-                        labels);
+                        taskLabels);
         var reportedReason = new AtomicReference<>("");
         RunStatus ended = client.waitUntil(submitted.runId(), status -> {
             if (!status.reason().equals(reportedReason.getAndSet(status.reason()))

@@ -4,6 +4,7 @@ import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,13 +28,13 @@ final class RunStore {
         sharedInputs = ManifestFile.readProductVersion() + "\n" + graphHash;
     }
 
-    RunTask createTask(Scenario scenario, Optional<RunTask.ForkPoint> forkPoint) {
+    RunTask createTask(Scenario scenario, Optional<RunTask.ForkPoint> forkPoint, ScenarioSource source) {
         String origin = forkPoint
                 .map(point -> point.parent().hash() + "@" + point.tick())
                 .orElse("");
         String hash = DigestUtils.sha256Hex(String.join("\n", sharedInputs, origin, scenario.toJson()))
                 .substring(0, HASH_LENGTH);
-        return new RunTask(scenario, forkPoint, hash, directory.resolve(hash));
+        return new RunTask(scenario, forkPoint, hash, directory.resolve(hash), source);
     }
 
     /** A run whose {@code ticks.csv} was altered or deleted counts as missing. */

@@ -3,11 +3,16 @@ package io.tickgraph.cli.sweep;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.ScenarioSource;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** One simulation. {@code hash} covers everything that determines its results, which belong in {@code directory}. */
-record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Path directory) {
+/**
+ * One simulation. {@code hash} covers everything that determines its results, which belong in {@code directory}.
+ *
+ * @param source the names and grid values by which a cluster lists the run
+ */
+record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Path directory, ScenarioSource source) {
     /** The run shares the ticks {@code 0..tick} with {@code parent}, which is not itself a fork. */
     record ForkPoint(RunTask parent, int tick) {}
 

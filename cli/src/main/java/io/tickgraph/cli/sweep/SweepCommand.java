@@ -137,7 +137,8 @@ public final class SweepCommand implements Callable<Integer> {
     private void executeSweep(
             Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar)
             throws IOException {
-        var scheduler = new SweepScheduler(sweep, models, store, backend, progressBar);
+        String sweepName = String.valueOf(sweepFile.getFileName()).replaceFirst("\\.toml$", "");
+        var scheduler = new SweepScheduler(sweepName, sweep, models, store, backend, progressBar);
         store.discardResults(backend.findSuspectTasks().keySet());
         List<List<List<SweepRun>>> runs = scheduler.executeRuns();
         Collection<String> suspectRuns = backend.findSuspectTasks().values();

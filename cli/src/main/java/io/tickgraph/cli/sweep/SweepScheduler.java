@@ -4,6 +4,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,9 +21,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Executes each distinct run of a sweep that has no stored results. The first failure stops all runs. Single use. */
 final class SweepScheduler {
+    private final String sweepName;
     private final Sweep sweep;
     private final SweepModels models;
     private final RunStore store;
@@ -34,7 +37,14 @@ final class SweepScheduler {
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private int completedCount;
 
-    SweepScheduler(Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar) {
+    SweepScheduler(
+            String sweepName,
+            Sweep sweep,
+            SweepModels models,
+            RunStore store,
+            RunBackend backend,
+            ProgressBar progressBar) {
+        this.sweepName = sweepName;
         this.sweep = sweep;
         this.models = models;
         this.store = store;
@@ -112,7 +122,7 @@ final class SweepScheduler {
 
     /** Returns empty if the parent never reaches the threshold. */
     private Optional<RunTask.ForkPoint> executeParent(Sweep.Group group, int replicate) {
-        RunTask parent = store.createTask(createReplicate(group.parent(), replicate), Optional.empty());
+        RunTask parent = createParentTask(group, replicate);
         try {
             executeOnce(parent);
             OptionalInt forkTick = switch (sweep.forkRule().orElseThrow()) {
@@ -134,12 +144,13 @@ final class SweepScheduler {
                         || variant.scenario().toJson().equals(group.parent().toJson()));
         Scenario scenario = createReplicate(variant.scenario(), replicate);
         RunTask task = equalsParent
-                ? store.createTask(createReplicate(group.parent(), replicate), Optional.empty())
+                ? createParentTask(group, replicate)
                 : store.createTask(
                         forkPoint
                                 .map(point -> scenario.asForkOf(point.parent().scenario(), point.tick()))
                                 .orElse(scenario),
-                        forkPoint);
+                        forkPoint,
+                        describeSource(sweepName + "/" + variant.name(), group, variant.gridValues()));
         try {
             executeOnce(task);
         } catch (IOException exception) {
@@ -150,6 +161,21 @@ final class SweepScheduler {
                 task.scenario().getSeed(),
                 forkPoint.stream().mapToInt(RunTask.ForkPoint::tick).findFirst(),
                 task.directory());
+    }
+
+    private RunTask createParentTask(Sweep.Group group, int replicate) {
+        return store.createTask(
+                createReplicate(group.parent(), replicate),
+                Optional.empty(),
+                describeSource(sweepName, group, Map.of()));
+    }
+
+    private static ScenarioSource describeSource(String name, Sweep.Group group, Map<String, String> variantValues) {
+        return new ScenarioSource(
+                name,
+                Stream.concat(group.gridValues().entrySet().stream(), variantValues.entrySet().stream())
+                        .map(entry -> entry.getKey() + "=" + entry.getValue())
+                        .toList());
     }
 
     /** Variants with equal inputs share a directory; the second caller waits for the first. */

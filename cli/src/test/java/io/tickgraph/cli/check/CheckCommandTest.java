@@ -178,7 +178,9 @@ class CheckCommandTest {
                     "",
                     "",
                     "normal",
-                    -1);
+                    -1,
+                    "",
+                    List.of());
         }
         Matcher range = TICK_RANGE.matcher(uri);
         if (!range.find()) {

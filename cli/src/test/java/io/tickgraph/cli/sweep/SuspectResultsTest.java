@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.protocol.state.RunLabels;
+import io.tickgraph.protocol.state.ScenarioSource;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
@@ -27,7 +28,8 @@ class SuspectResultsTest {
     @Test
     void discardsResultsWhileTheLatestAttemptIsSuspect(@TempDir Path directory) throws IOException {
         var store = new RunStore(directory, "graph");
-        RunTask task = store.createTask(Scenario.parseToml("ticks = 1\nmodel.name = 'bfs'"), Optional.empty());
+        RunTask task = store.createTask(
+                Scenario.parseToml("ticks = 1\nmodel.name = 'bfs'"), Optional.empty(), ScenarioSource.NONE);
         Path manifest =
                 Files.createFile(Files.createDirectories(task.directory()).resolve("manifest.json"));
 

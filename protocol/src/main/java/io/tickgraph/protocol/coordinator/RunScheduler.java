@@ -173,7 +173,12 @@ final class RunScheduler {
                         .min(preference)
                         .ifPresent(coordinator -> {
                             runCounts.merge(coordinator, 1, Integer::sum);
-                            proposeCommand(epoch, new Command.AssignRun(run.id(), epoch.epoch(), coordinator));
+                            proposeCommand(
+                                    epoch,
+                                    Command.AssignRun.createForRun(
+                                            run,
+                                            coordinator,
+                                            services.environment().getEpochMillis()));
                         });
             }
         }

@@ -174,6 +174,7 @@ public final class RunCoordinator {
     }
 
     private void runStep() {
+        proposer.recordElection();
         poller.detectRestarts(placements::forgetSpeed);
         int poolSize = Math.max(1, proposer.getRun().activity().workerNames().size());
         detector.checkTimeouts(
@@ -226,7 +227,8 @@ public final class RunCoordinator {
             int tick = commitRule.findCommittableTick(
                     this::listConfirmations, copyCount, detector.getTimeoutNanos(), scope.getNanos());
             if (tick > window.getCommitted().tick()) {
-                proposer.addChange(commits.startCommit(tick, proposer.getLiveRunCount()));
+                proposer.addChange(
+                        commits.startCommit(tick, proposer.getLiveRunCount(), tickTimes.computeNormalNanos()));
             }
         }
         proposer.proposeChanges();

@@ -2,11 +2,16 @@ package io.tickgraph.protocol.run;
 
 import io.tickgraph.protocol.Environment;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 
 /** The times of the latest ticks of one epoch. */
 final class TickTimes {
     private static final int MAX_TICK_COUNT = 4096;
+    private static final int RECENT_TICK_COUNT = 64;
+
+    /** A tick that takes more than this multiple of the median includes a start or an interruption. */
+    private static final int MAX_NORMAL_FACTOR = 5;
 
     private final Environment environment;
     private final ArrayDeque<TickTime> times = new ArrayDeque<>();
@@ -24,6 +29,20 @@ final class TickTimes {
         long nowNanos = environment.getNanos();
         times.add(new TickTime(tick, environment.getEpochMillis(), nowNanos - previousNanos));
         previousNanos = nowNanos;
+    }
+
+    /** Returns the mean of the latest durations, without outliers. Requires a recorded tick. */
+    long computeNormalNanos() {
+        long[] durations = times.reversed().stream()
+                .limit(RECENT_TICK_COUNT)
+                .mapToLong(TickTime::durationNanos)
+                .sorted()
+                .toArray();
+        long maxNanos = MAX_NORMAL_FACTOR * durations[(durations.length - 1) / 2];
+        return (long) Arrays.stream(durations)
+                .filter(nanos -> nanos <= maxNanos)
+                .average()
+                .orElseThrow();
     }
 
     List<TickTime> listTimesFrom(long firstTick) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.state;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * @param recoveryCounts the takeovers of each shard
  * @param events the most recent events, oldest first
  * @param waitReason the shard for which a released tick has waited long, or an empty string
+ * @param delayMeter empty until a commit has had a {@link Pace}
  */
 public record Activity(
         List<String> workerNames,
@@ -18,7 +20,8 @@ public record Activity(
         int[] recoveryCounts,
         List<RunEvent> events,
         TickTimings timings,
-        String waitReason) {
+        String waitReason,
+        Optional<DelayMeter> delayMeter) {
     private static final int MAX_EVENT_COUNT = 4096;
 
     /**
@@ -30,19 +33,41 @@ public record Activity(
     public record ShardLayout(String worker, List<String> replicas, int checkpointTick) {}
 
     static Activity createEmpty(int shardCount) {
-        return new Activity(List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO, "");
+        return new Activity(
+                List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO, "", Optional.empty());
     }
 
     Activity withLayout(List<String> newWorkerNames, List<ShardLayout> newShards, String newWaitReason) {
-        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings, newWaitReason);
+        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings, newWaitReason, delayMeter);
+    }
+
+    /** Returns the number of events, at the end of {@code events}, after which the run has not yet committed a tick. */
+    public int countPendingEvents() {
+        return delayMeter.map(DelayMeter::pendingEventCount).orElse(0);
     }
 
     Activity withEvents(List<RunEvent> newEvents) {
-        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings, waitReason);
+        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings, waitReason, Optional.empty());
     }
 
     Activity addTimings(TickTimings added) {
-        return new Activity(workerNames, shards, recoveryCounts, events, timings.addTimings(added), waitReason);
+        return new Activity(
+                workerNames, shards, recoveryCounts, events, timings.addTimings(added), waitReason, delayMeter);
+    }
+
+    /** Takes the pace of a commit, which may end an interruption. */
+    Activity recordPace(Pace pace) {
+        if (delayMeter.isPresent() && !delayMeter.get().isRecovered(events, pace)) {
+            return this;
+        }
+        return new Activity(
+                workerNames,
+                shards,
+                recoveryCounts,
+                delayMeter.map(meter -> meter.assignDelay(events, pace)).orElse(events),
+                timings,
+                waitReason,
+                Optional.of(new DelayMeter(pace, 0)));
     }
 
     Activity addEvents(List<RunEvent> added) {
@@ -57,6 +82,7 @@ public record Activity(
                 counts,
                 Stream.concat(events.stream(), added.stream()).skip(excessCount).toList(),
                 timings,
-                waitReason);
+                waitReason,
+                delayMeter.map(meter -> meter.addEvents(added, MAX_EVENT_COUNT)));
     }
 }

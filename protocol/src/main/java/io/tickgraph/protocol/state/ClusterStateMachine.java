@@ -185,19 +185,29 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         long runId = audited.entry().runId();
         Function<RunRecord, List<Object>> getControls =
                 run -> List.of(run.lifecycle(), run.submission().labels());
-        return result.findRun(runId)
-                        .map(getControls)
-                        .equals(state.findRun(runId).map(getControls))
-                ? result
-                : result.addAuditEntry(audited.entry());
+        if (result.findRun(runId).map(getControls).equals(state.findRun(runId).map(getControls))) {
+            return result;
+        }
+        if (audited.command() instanceof Command.SetPaused pause && !state.isBeforeVersionThree()) {
+            result = changeRun(result, runId, run -> addPauseEvent(run, pause, audited.entry()));
+        }
+        return result.addAuditEntry(audited.entry());
+    }
+
+    private static RunRecord addPauseEvent(RunRecord run, Command.SetPaused pause, AuditEntry entry) {
+        RunEvent event = run.createEvent(
+                entry.epochMillis(),
+                pause.isPaused() ? RunEvent.Type.PAUSE : RunEvent.Type.RESUME,
+                (RunEvent.USER_REQUEST_PREFIX + " " + entry.user()).strip());
+        return run.withActivity(run.activity().addEvents(List.of(event)));
     }
 
     private static RunRecord setPriority(RunRecord run, Priority priority) {
         RunLabels labels = run.submission().labels();
         return run.lifecycle().phase().isTerminal()
                 ? run
-                : run.withSubmission(
-                        run.submission().withLabels(new RunLabels(labels.name(), labels.owner(), priority)));
+                : run.withSubmission(run.submission()
+                        .withLabels(new RunLabels(labels.name(), labels.owner(), priority, labels.source())));
     }
 
     private static RunRecord cancelRun(RunRecord run) {
@@ -246,7 +256,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         if (!run.lifecycle().isLive() || run.ownership().epoch() != assign.expectedEpoch()) {
             return run;
         }
-        return run.withOwnership(run.ownership().startNextEpoch(Optional.of(assign.coordinator())));
+        return run.withOwnership(run.ownership().startNextEpoch(Optional.of(assign.coordinator())))
+                .withActivity(run.activity().addEvents(assign.events()));
     }
 
     @Override

@@ -160,9 +160,29 @@ public sealed interface Command {
     record SetSuspension(long runId, int expectedEpoch, Lifecycle.Suspension suspension, RunEvent event)
             implements Command {}
 
-    /** Gives a live run to {@code coordinator} under the next epoch, if {@code expectedEpoch} is current. */
+    /**
+     * Gives a live run to {@code coordinator} under the next epoch, if {@code expectedEpoch} is current.
+     *
+     * @param events added to the run's events in that case
+     */
     @StoredTag(0x8e2ac289)
-    record AssignRun(long runId, int expectedEpoch, NodeIdentity coordinator) implements Command {}
+    record AssignRun(long runId, int expectedEpoch, NodeIdentity coordinator, List<RunEvent> events)
+            implements Command {
+        public AssignRun(long runId, int expectedEpoch, NodeIdentity coordinator) {
+            this(runId, expectedEpoch, coordinator, List.of());
+        }
+
+        /** Records a failover at {@code epochMillis} if {@code run} has a coordinator. */
+        public static AssignRun createForRun(RunRecord run, NodeIdentity coordinator, long epochMillis) {
+            List<RunEvent> events = run.ownership().coordinator().stream()
+                    .map(previous -> run.createEvent(
+                            epochMillis,
+                            RunEvent.Type.FAILOVER,
+                            "from " + previous.name() + " to " + coordinator.name()))
+                    .toList();
+            return new AssignRun(run.id(), run.ownership().epoch(), coordinator, events);
+        }
+    }
 
     /** Applies changes from the run's coordinator, if {@code epoch} is current and {@code sequence} is new. */
     @StoredTag(0x4c657dc4)

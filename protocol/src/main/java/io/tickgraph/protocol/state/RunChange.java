@@ -7,9 +7,18 @@ import java.util.Optional;
 
 /** A change that only a run's current coordinator may make. */
 public sealed interface RunChange {
-    /** Commits {@code ticks}, if they start at the committed tick plus one and the run accepts commits. */
+    /**
+     * Commits {@code ticks}, if they start at the committed tick plus one and the run accepts commits.
+     *
+     * @param pace at the last of {@code ticks}; empty in the entries of releases 0.1.0 and 0.2.0
+     */
     @StoredTag(0x4a39ddc3)
-    record Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings) implements RunChange {}
+    record Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace)
+            implements RunChange {
+        public Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings) {
+            this(ticks, frontier, timings, Optional.empty());
+        }
+    }
 
     /** Records the current placement. */
     @StoredTag(0xab3af64a)

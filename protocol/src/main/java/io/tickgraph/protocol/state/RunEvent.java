@@ -1,14 +1,43 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.storage.StoredTag;
+import java.util.Optional;
 
 /**
  * Something that happened to a run, for display.
  *
  * @param shard -1 if the event concerns the whole run
  * @param worker empty if the event concerns no single worker
+ * @param delay empty until a {@link DelayMeter} has measured it
  */
-public record RunEvent(long epochMillis, Type type, int shard, int fromTick, int toTick, String worker, String detail) {
+public record RunEvent(
+        long epochMillis,
+        Type type,
+        int shard,
+        int fromTick,
+        int toTick,
+        String worker,
+        String detail,
+        Optional<Delay> delay) {
+    /** Starts the detail of a pause or resumption that a client requested. */
+    public static final String USER_REQUEST_PREFIX = "by the user";
+
+    public RunEvent(long epochMillis, Type type, int shard, int fromTick, int toTick, String worker, String detail) {
+        this(epochMillis, type, shard, fromTick, toTick, worker, detail, Optional.empty());
+    }
+
+    /** The run reached {@code recoveryTick} {@code millis} late. All events of one interruption have the same delay. */
+    public record Delay(long millis, int recoveryTick) {}
+
+    /** A migration is prepared while the run continues. */
+    public boolean mayDelayRun() {
+        return type != Type.MIGRATION;
+    }
+
+    RunEvent withDelay(Optional<Delay> value) {
+        return new RunEvent(epochMillis, type, shard, fromTick, toTick, worker, detail, value);
+    }
+
     /** The kinds of event. */
     public enum Type {
         @StoredTag(0xa4f9f04b)
@@ -26,6 +55,12 @@ public record RunEvent(long epochMillis, Type type, int shard, int fromTick, int
         @StoredTag(0xecea3d8c)
         DIVERGENCE,
         @StoredTag(1)
-        PREEMPTION
+        PREEMPTION,
+        /** Another coordinator has taken over the run. */
+        @StoredTag(2)
+        FAILOVER,
+        /** Another coordinator has become the leader of the commit log. */
+        @StoredTag(3)
+        ELECTION
     }
 }

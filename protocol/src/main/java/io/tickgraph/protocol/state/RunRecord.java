@@ -54,6 +54,7 @@ public record RunRecord(
                 + activity.events().size()
                 + (2L + archive.snapshots().size()) * getSpec().getShardCount();
         return entryCount * BYTES_PER_EVENT_OR_SHARD
+                + submission.labels().source().estimateSizeBytes()
                 + getHistory().estimateResidentBytes()
                 + getSpec().listLineage().stream()
                         .mapToLong(spec -> (long) spec.scenarioJson().length()
@@ -139,6 +140,11 @@ public record RunRecord(
     RunRecord raiseReplicaCount(int machineCount) {
         int replicaCount = Math.clamp(machineCount, submission.replicaCount(), Submission.FULL_REPLICA_COUNT);
         return withSubmission(submission.withReplicaCount(replicaCount));
+    }
+
+    /** Returns an event of the whole run at its committed tick. */
+    RunEvent createEvent(long epochMillis, RunEvent.Type type, String detail) {
+        return new RunEvent(epochMillis, type, -1, getCommittedTick(), getCommittedTick(), "", detail);
     }
 
     public List<Archive.Snapshot> listAutomaticSnapshots() {

@@ -58,11 +58,12 @@ final class RunUpdates {
             return run;
         }
         Progress progress = run.progress();
+        Activity activity = run.activity().addTimings(commit.timings());
         return run.withProgress(new Progress(
                         progress.history().appendTicks(commit.ticks()),
                         Optional.of(commit.frontier()),
                         progress.discards()))
-                .withActivity(run.activity().addTimings(commit.timings()));
+                .withActivity(commit.pace().map(activity::recordPace).orElse(activity));
     }
 
     private static RunRecord sealOutputs(RunRecord run, RunChange.SealOutputs seal) {

@@ -9,6 +9,7 @@ import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import java.util.List;
@@ -45,7 +46,16 @@ class RunReassignmentTest {
         }
         advanceHeartbeatInterval(63, 64);
 
-        assertEquals(List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR)), services.proposals);
+        var failover = new RunEvent(
+                runServices.environment().getEpochMillis(),
+                RunEvent.Type.FAILOVER,
+                -1,
+                -1,
+                -1,
+                "",
+                "from coordinator to other");
+        assertEquals(
+                List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR, List.of(failover))), services.proposals);
     }
 
     private void advanceHeartbeatInterval(int ownerWorkerCount, int otherWorkerCount) {

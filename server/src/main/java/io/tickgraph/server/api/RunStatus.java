@@ -1,6 +1,7 @@
 package io.tickgraph.server.api;
 
 import io.tickgraph.protocol.state.RunState;
+import java.util.List;
 
 /**
  * The state of a run.
@@ -14,6 +15,7 @@ import io.tickgraph.protocol.state.RunState;
  * @param firstSuspectTick the first committed tick that another execution did not reproduce, or -1
  * @param parentRunId the run that was forked, which may have been deleted; -1 if there is none or it is unknown
  * @param queuePosition counted from 1; -1 unless the run is queued
+ * @param scenarioName as in {@link io.tickgraph.protocol.state.ScenarioSource}, like {@code overrides}
  */
 public record RunStatus(
         long runId,
@@ -34,7 +36,9 @@ public record RunStatus(
         String name,
         String owner,
         String priority,
-        int queuePosition) {
+        int queuePosition,
+        String scenarioName,
+        List<String> overrides) {
     public RunStatus withReason(String value) {
         return new RunStatus(
                 runId,
@@ -55,7 +59,9 @@ public record RunStatus(
                 name,
                 owner,
                 priority,
-                queuePosition);
+                queuePosition,
+                scenarioName,
+                overrides);
     }
 
     public boolean hasSuspectTicks() {

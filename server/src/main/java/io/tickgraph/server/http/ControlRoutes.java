@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.ScenarioSource;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.PriorityRequest;
 import java.io.IOException;
@@ -96,7 +97,8 @@ final class ControlRoutes {
                     action,
                     runId,
                     labels.owner());
-            var entry = new AuditEntry(System.currentTimeMillis(), user, action, runId, labels);
+            var entry = new AuditEntry(
+                    System.currentTimeMillis(), user, action, runId, labels.withSource(ScenarioSource.NONE));
             return runs.prependRestoration(state, runId, new Command.Audited(entry, command));
         });
     }

@@ -76,7 +76,7 @@ final class RunRoutes {
         long runId = Requests.parseRunId(context);
         ClusterState state = cluster.readState();
         RunRecord run = runs.requireRun(state, runId);
-        context.json(RunViews.describeEvents(readEvents(run)).stream()
+        context.json(RunViews.describeEvents(run, readEvents(run)).stream()
                 .map(event -> event.withDetail(
                         failures.translateMessage(event.detail(), run.getSpec().graphId(), state)))
                 .toList());

@@ -31,12 +31,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Derives the responses about a run from its record in the commit log. */
 final class RunViews {
+    private static final Pattern SENTENCE_BOUNDARY = Pattern.compile("(?<=\\.) ");
 
     private RunViews() {}
 
@@ -58,17 +60,23 @@ final class RunViews {
             if (!run.isAwaitingSnapshot()) {
                 return findRecovery(state, run)
                         .map(recovery -> status.withReason(
-                                status.reason() + " " + describeRecovery(describeRun.apply(recovery))))
+                                joinReasons(Stream.of(status.reason(), describeRecovery(describeRun.apply(recovery))))))
                         .orElse(status);
             }
             // The recomputation of a fork's first state is not listed itself.
-            String reason = Stream.concat(
-                            Stream.of(status),
-                            state.getRecomputations(run.id()).stream().map(describeRun))
-                    .map(RunStatus::reason)
-                    .collect(Collectors.joining(" "));
-            return describeRun(run, reason.strip(), status.queuePosition());
+            Stream<RunStatus> statuses = Stream.concat(
+                    Stream.of(status),
+                    state.getRecomputations(run.id()).stream().map(describeRun));
+            return status.withReason(joinReasons(statuses.map(RunStatus::reason)));
         };
+    }
+
+    /** Omits repeated sentences, since a run and its recomputation often lack the same resource. */
+    static String joinReasons(Stream<String> reasons) {
+        return reasons.flatMap(SENTENCE_BOUNDARY::splitAsStream)
+                .distinct()
+                .collect(Collectors.joining(" "))
+                .strip();
     }
 
     /** Returns the recomputation that {@code run} awaits after the loss of all replicas of a shard. */
@@ -117,7 +125,9 @@ final class RunViews {
                 submission.labels().name(),
                 submission.labels().owner(),
                 submission.labels().priority().formatName(),
-                queuePosition);
+                queuePosition,
+                submission.labels().source().name(),
+                submission.labels().source().overrides());
     }
 
     static RunInputs describeInputs(RunRecord run) {
@@ -172,17 +182,27 @@ final class RunViews {
                 .toList();
     }
 
-    static List<EventStatus> describeEvents(List<RunEvent> events) {
-        return events.stream()
-                .map(event -> new EventStatus(
-                        Instant.ofEpochMilli(event.epochMillis()).toString(),
-                        event.type().name().toLowerCase(Locale.ROOT),
-                        event.shard(),
-                        event.fromTick(),
-                        event.toTick(),
-                        event.worker(),
-                        event.detail()))
+    /** {@code events} are those of {@code run}, which format version 1 stored outside its record. */
+    static List<EventStatus> describeEvents(RunRecord run, List<RunEvent> events) {
+        int ongoingCount =
+                run.lifecycle().phase().isTerminal() ? 0 : run.activity().countPendingEvents();
+        return IntStream.range(0, events.size())
+                .mapToObj(index -> describeEvent(events.get(index), index >= events.size() - ongoingCount))
                 .toList();
+    }
+
+    private static EventStatus describeEvent(RunEvent event, boolean isPending) {
+        return new EventStatus(
+                Instant.ofEpochMilli(event.epochMillis()).toString(),
+                event.type().name().toLowerCase(Locale.ROOT),
+                event.shard(),
+                event.fromTick(),
+                event.toTick(),
+                event.worker(),
+                event.detail(),
+                event.delay().map(RunEvent.Delay::millis).orElse(-1L),
+                event.delay().map(RunEvent.Delay::recoveryTick).orElse(-1),
+                isPending && event.mayDelayRun());
     }
 
     static Function<TickSummary, CommittedTick> createTickDescriber(RunRecord run, Engine engine) {

@@ -68,6 +68,7 @@ final class SubmissionRoutes {
         RunRecord run = queueRun(
                 context,
                 request,
+                request.parseLabels(""),
                 Optional.empty(),
                 state -> createSpec(
                         GraphRoutes.requireGraph(state, graphId),
@@ -92,7 +93,10 @@ final class SubmissionRoutes {
         if (scenario.getFinalTick() < tick) {
             throw new InvalidInputException("ticks=" + scenario.getFinalTick() + " is before the fork's tick=" + tick);
         }
-        RunRecord run = queueRun(context, request, Optional.of(new Command.ForkPoint(parent.id(), tick)), state -> {
+        RunLabels labels =
+                request.parseLabels(parent.submission().labels().source().name());
+        var forkPoint = new Command.ForkPoint(parent.id(), tick);
+        RunRecord run = queueRun(context, request, labels, Optional.of(forkPoint), state -> {
             RunSpec parentSpec = runs.requireRun(state, parent.id()).getSpec();
             List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
             if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
@@ -125,6 +129,7 @@ final class SubmissionRoutes {
     private RunRecord queueRun(
             Context context,
             RunRequest request,
+            RunLabels labels,
             Optional<Command.ForkPoint> forkPoint,
             Function<ClusterState, RunSpec> createSpec) {
         String requestId = Objects.requireNonNullElseGet(
@@ -133,7 +138,6 @@ final class SubmissionRoutes {
             throw new InvalidInputException(
                     "request_id has " + requestId.length() + " characters, expected 1.." + MAX_REQUEST_ID_LENGTH);
         }
-        RunLabels labels = request.parseLabels();
         // Validation can take seconds, so it is not repeated with the proposal.
         Map<String, RunSpec> specsByRequestId = new HashMap<>();
         ClusterState result = cluster.proposeFenced(
@@ -199,10 +203,7 @@ final class SubmissionRoutes {
     private static Scenario resolveScenario(RunRequest request, @Nullable String defaultJson) {
         String toml = request.scenarioToml();
         String json = request.scenarioJson() == null && toml == null ? defaultJson : request.scenarioJson();
-        List<String> overrides = Objects.requireNonNullElse(request.overrides(), List.of());
-        if (overrides.stream().anyMatch(Objects::isNull)) {
-            throw new InvalidInputException("'overrides' must be an array of KEY=VALUE strings");
-        }
+        List<String> overrides = request.parseOverrides();
         if (toml != null && json == null) {
             // Without a base directory, the scenario cannot refer to a file of this machine.
             return Scenario.parseToml(toml, "scenario_toml", null, overrides);

@@ -1,9 +1,13 @@
 package io.tickgraph.protocol.run.tick;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.state.Pace;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.TickTimings;
 import java.util.List;
+import java.util.Optional;
 
 /** Spaces the commits, builds each from the window, and advances the window once the commit log has applied it. */
 public final class CommitTracker {
@@ -36,7 +40,7 @@ public final class CommitTracker {
     }
 
     /** Returns the commit of the ticks up to {@code lastTick}, which the caller must propose. */
-    public RunChange.Commit startCommit(int lastTick, int liveRunCount) {
+    public RunChange.Commit startCommit(int lastTick, int liveRunCount, long nanosPerTick) {
         List<TickWindow.CompletedTick> ticks = window.markProposed(lastTick);
         proposalNanos = environment.getNanos();
         proposedTickCount = ticks.size();
@@ -48,10 +52,12 @@ public final class CommitTracker {
                 .map(TickWindow.CompletedTick::timings)
                 .reduce(new TickTimings(0, 0, 0, 0, 0, logNanos, commitNanos, 0), TickTimings::addTimings);
         commitNanos = 0;
+        long ageMillis = (proposalNanos - ticks.getLast().completionNanos()) / MILLISECOND_NANOS;
         return new RunChange.Commit(
                 ticks.stream().map(TickWindow.CompletedTick::summary).toList(),
                 ticks.getLast().after(),
-                timings);
+                timings,
+                Optional.of(new Pace(lastTick, environment.getEpochMillis() - ageMillis, nanosPerTick)));
     }
 
     /** Called when no update is in flight. */

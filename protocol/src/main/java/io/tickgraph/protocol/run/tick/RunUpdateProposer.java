@@ -11,6 +11,7 @@ import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class RunUpdateProposer {
     private int liveRunCount;
     private long proposedSequence;
     private boolean hasFault;
+    private Optional<String> lastLeaderName;
 
     /** The last tick that is committed, or will be before any change that is added now. */
     private int proposedTick;
@@ -42,6 +44,7 @@ public final class RunUpdateProposer {
         this.cluster = cluster;
         this.run = run;
         proposedTick = run.getCommittedTick();
+        lastLeaderName = commitLog.getLeaderName();
         liveRunCount = cluster.getLiveRuns().size();
     }
 
@@ -86,6 +89,17 @@ public final class RunUpdateProposer {
 
     public void addEvent(RunEvent.Type type, int shard, int fromTick, int toTick, String worker, String detail) {
         events.add(new RunEvent(environment.getEpochMillis(), type, shard, fromTick, toTick, worker, detail));
+    }
+
+    /** Adds an event if the commit log has another leader than at the previous call. */
+    public void recordElection() {
+        commitLog.getLeaderName().ifPresent(leaderName -> {
+            if (lastLeaderName.isPresent() && !lastLeaderName.get().equals(leaderName)) {
+                String detail = leaderName + " replaces " + lastLeaderName.get() + " as the leader";
+                addEvent(RunEvent.Type.ELECTION, -1, run.getCommittedTick(), run.getCommittedTick(), "", detail);
+            }
+            lastLeaderName = Optional.of(leaderName);
+        });
     }
 
     /** Returns whether releases and commits have stopped for good in this epoch. */
