@@ -1,9 +1,7 @@
 """The dashboard in headless Chromium, against real processes."""
 
 import json
-import os
 import re
-import shutil
 import signal
 import statistics
 from collections.abc import Iterator
@@ -12,29 +10,17 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from selenium.webdriver.chrome.options import Options
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.chrome.webdriver import WebDriver
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
-from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, wait_until
+from browser_fixtures import Page
+from cluster_fixtures import ENDEMIC_SCENARIO, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_tickgraph, wait_until
 from tickgraph import Cluster, Run
 
 MAX_KILL_COUNT = 3
-
-CHROMIUM_ARGUMENTS = [
-    "--headless",
-    "--window-size=1400,1100",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-dev-shm-usage",
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-sync",
-    "--no-first-run",
-    "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-]
+SHORT_SCENARIO = "ticks = 1\nmodel.name = 'signal-audit'"
+VISIBLE_SERIES_SELECTOR = "#curve-legend :checked"
 
 # Counts the opaque pixels in the color of the third counter, which is I.
 COUNT_CURVE_PIXELS_SCRIPT = """
@@ -43,76 +29,21 @@ const pixels = new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas
 return pixels.filter((pixel) => pixel === 0xff4444ef).length;
 """
 
-# Passes the JSON responses for the API path arguments[0] through the function that replaces TRANSFORM.
-TRANSFORM_RESPONSES_SCRIPT = """
-const [fetchOriginal, path] = [window.fetch, arguments[0]];
-window.fetch = async (url, options) => {
-  const response = await fetchOriginal(url, options);
-  const isMatch = response.ok && url.split("?")[0].endsWith(path);
-  return isMatch ? Response.json((TRANSFORM)(await response.json())) : response;
+# Collects the labels that the chart draws.
+RECORD_LABELS_SCRIPT = """
+const fillText = CanvasRenderingContext2D.prototype.fillText;
+window.labels = [];
+CanvasRenderingContext2D.prototype.fillText = function (text, ...position) {
+  labels.push(text);
+  fillText.call(this, text, ...position);
 };
 """
 
-
-class Page:
-    def __init__(self, browser: WebDriver) -> None:
-        self.browser = browser
-
-    def submit_token(self, token: str) -> None:
-        self.wait_for_text("sign-in", "Sign in")
-        self.browser.find_element(By.ID, "token").send_keys(token + "\n")
-
-    def read_text(self, element_id: str) -> str:
-        """Returns only visible text."""
-        return self.browser.find_element(By.ID, element_id).text
-
-    def wait_for_text(self, element_id: str, pattern: str) -> None:
-        wait_until(lambda: re.search(pattern, self.read_text(element_id)))
-
-    def transform_responses(self, path: str, function_source: str) -> None:
-        self.browser.execute_script(TRANSFORM_RESPONSES_SCRIPT.replace("TRANSFORM", function_source), path)
-
-    def select_run(self, run: Run) -> None:
-        self.browser.execute_script("location.hash = arguments[0]", run.run_id)
-
-    def list_properties(self, selector: str, name: str) -> list[str]:
-        script = "return [...document.querySelectorAll(arguments[0])].map((element) => element[arguments[1]])"
-        return list(self.browser.execute_script(script, selector, name))
-
-    def list_primary_names(self) -> list[str]:
-        """Returns the worker of each shard in the shard map."""
-        return re.findall(r"Worker: (\S+)", "\n".join(self.list_properties("#shard-map > *", "title")))
-
-    def wait_for_shard_removal(self, worker_name: str) -> None:
-        wait_until(lambda: worker_name not in self.list_primary_names())
-
-    def count_elements(self, selector: str) -> int:
-        return len(self.browser.find_elements(By.CSS_SELECTOR, selector))
-
-
-@pytest.fixture
-def anonymous_page(local_cluster: LocalCluster) -> Iterator[Page]:
-    driver_path = shutil.which("chromedriver")
-    assert driver_path, "chromedriver is not on PATH"
-    options = Options()
-    for argument in CHROMIUM_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(argument)
-    with WebDriver(options, Service(driver_path)) as browser:
-        url = local_cluster.read_file()["api_urls"][0]
-        browser.get(url)
-        yield Page(browser)
-        # Only requests to the coordinator may fail. The log also has script errors and blocked origins.
-        messages = [entry["message"] for entry in browser.execute("getLog", {"type": "browser"})["value"]]
-        assert [
-            message for message in messages if not re.match(rf"{re.escape(url)}/\S+ - Failed to load", message)
-        ] == []
-
-
-@pytest.fixture
-def page(anonymous_page: Page, local_cluster: LocalCluster) -> Page:
-    anonymous_page.submit_token(local_cluster.read_file()["token"])
-    anonymous_page.wait_for_text("cluster-summary", "3 live workers")
-    return anonymous_page
+COUNT_VISIBLE_CARDS_SCRIPT = """
+const listBottom = Math.min(innerHeight, document.getElementById("run-list").getBoundingClientRect().bottom);
+const cards = [...document.querySelectorAll("#run-list a")];
+return cards.filter((card) => card.getBoundingClientRect().bottom <= listBottom).length;
+"""
 
 
 @contextmanager
@@ -141,6 +72,12 @@ def kill_primary_worker(page: Page, local_cluster: LocalCluster, run: Run) -> It
             assert set(events.groupby("shard")["type"].last()[list(shards)]) == {"migration"}
             assert max(map(pd.Timestamp, events["time"])) <= kill_time
     pytest.fail(f"None of {MAX_KILL_COUNT} kills caused a takeover")
+
+
+def read_measured_events(run: Run, event_type: str, detail_prefix: str) -> pd.DataFrame:
+    events = run.read_events()
+    is_match = (events["type"] == event_type) & events["detail"].str.startswith(detail_prefix)
+    return events[is_match & (events["lost_millis"] >= 0)]
 
 
 def wait_for_commit(run: Run, tick: int) -> None:
@@ -176,7 +113,7 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
     wait_until(lambda: page.browser.execute_script(COUNT_CURVE_PIXELS_SCRIPT) > 100)
 
     with kill_primary_worker(page, local_cluster, active_run) as worker_name:
-        page.wait_for_text("events", rf"takeover\s+from {worker_name}")
+        page.wait_for_text("events", rf"takeover\s+from {worker_name}.* \d+\.\d s")
         page.wait_for_text("workers", rf"{worker_name}\s+unreachable")
         page.wait_for_text("shard-legend", r"replaying 0\s+lost 0\s+recovered [1-6]")
         assert page.count_elements("#timeline .takeover") > 0
@@ -186,6 +123,7 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
     paused_tick = active_run.pause_run().committed_tick
     infectious_count = active_run.read_ticks()["I"].iloc[-1]
     page.wait_for_text("run-reason", "Paused by the user")
+    page.wait_for_text("shard-legend", r"active 0\s+sleeping 0\s+waiting 6")
     page.wait_for_text("curves", rf"(?s)tick\s*{paused_tick:,}\s.*\bI\s*{infectious_count:,}\s")
 
 
@@ -215,7 +153,7 @@ def test_counter_names_are_shown_as_text(page: Page, cluster: Cluster, graph_dir
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 0, "model.states": [*"SEIR", markup]})
     run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
 
-    page.wait_for_text("run-list", rf"Run {run.run_id}\s+completed")
+    page.wait_for_text("run-list", rf"Run {run.run_id} endemic\s+completed")
     page.browser.find_element(By.CSS_SELECTOR, f"a[href='#{run.run_id}']").click()
 
     page.wait_for_text("curves", markup)
@@ -251,11 +189,66 @@ def test_paused_coordinator_shows_a_banner_before_the_request_timeout(
     page.wait_for_text("connection-error", "^$")
 
 
-def test_failed_coordinator_has_an_event_row(page: Page, local_cluster: LocalCluster, active_run: Run) -> None:
+def test_another_coordinator_shows_the_time_lost_in_an_ended_run(
+    blank_page: Page, local_cluster: LocalCluster, active_run: Run
+) -> None:
+    active_run.pause_run()
+    wait_for_commit(active_run, active_run.resume_run().committed_tick + 1)
+    coordinator_name = active_run.get_status().coordinator
+    with local_cluster.interrupt_processes([coordinator_name], signal.SIGSTOP):
+        wait_until(lambda: not read_measured_events(active_run, "failover", f"from {coordinator_name} to").empty)
+    active_run.cancel_run()
+
+    page = blank_page
+    page.browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "UTC"})
+    page.browser.get(f"{local_cluster.read_file()['api_urls'][-1]}/#{active_run.run_id}")
+    page.submit_token(local_cluster.read_file()["token"])
+    for event_type, detail in [("pause", "by the user"), ("failover", f"from {coordinator_name} to")]:
+        event = read_measured_events(active_run, event_type, detail).iloc[-1]
+        time = pd.Timestamp(event["time"]).strftime("%H:%M:%S")
+        seconds = page.browser.execute_script("return (arguments[0] / 1000).toFixed(1)", int(event["lost_millis"]))
+        page.wait_for_text("events", rf"{time}\s+{event_type}\s+{detail}.* all {event['to_tick']:,} {seconds} s")
+
+
+def test_banner_of_a_killed_coordinator_links_to_the_same_run(
+    page: Page, cluster: Cluster, local_cluster: LocalCluster, active_run: Run
+) -> None:
+    run = cluster.submit_toml(SHORT_SCENARIO, active_run.get_status().graph_id)
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    page.select_run(run)
+    page.wait_for_text("run-summary", rf"Run {run.run_id}\s")
+
+    with local_cluster.interrupt_processes(["coordinator-1"], signal.SIGKILL):
+        page.wait_for_text("connection-error", r"out of date \(the coordinator is unreachable\)")
+        page.browser.execute_script("document.querySelector('#connection-error a').click()")
+        wait_until(lambda: page.browser.current_url.startswith(local_cluster.read_file()["api_urls"][1]))
+        page.submit_token(local_cluster.read_file()["token"])
+        page.wait_for_text("run-summary", rf"Run {run.run_id}\s")
+        page.wait_for_text("cluster-summary", "3 of 4 coordinators live · coordinator-1 unreachable")
+
+
+def test_run_without_machines_has_one_reason_and_no_active_shard(
+    page: Page, local_cluster: LocalCluster, active_run: Run
+) -> None:
     page.select_run(active_run)
-    with local_cluster.interrupt_processes(["coordinator-2"], signal.SIGSTOP):
-        page.wait_for_text("events", r"unreachable\s+coordinator-2")
-        page.wait_for_text("cluster-summary", "3 of 4 coordinators live")
+    with local_cluster.interrupt_processes(["worker-1", "worker-2"], signal.SIGSTOP):
+        page.wait_for_text("events", r"pause\s+for the reason above.* ongoing")
+        page.wait_for_text("shard-legend", r"active 0\s+sleeping 0\s")
+        wait_until(lambda: page.read_text("run-reason") == active_run.get_status().reason != "")
+    page.wait_for_text("events", r"pause\s+(Too few machines|No reachable worker).* \d+\.\d s")
+
+
+def test_queued_runs_are_listed_by_position(page: Page, active_run: Run) -> None:
+    page.transform_responses(
+        "/runs",
+        f"""(runs) => [3, 1, 2, 6, 4, 5].map((position, index) => ({{
+          ...runs.find((run) => run.run_id === {active_run.run_id}), state: "QUEUED", queue_position: position,
+          run_id: 1000 + index,
+        }}))""",
+    )
+    page.wait_for_text("run-list", "(?s)" + ".*".join(f"position {position}" for position in range(1, 7)))
+    assert page.filter_runs("state=queued") == [1001, 1002, 1000, 1004, 1005, 1003]
+    assert page.filter_runs("state=running") == []
 
 
 @pytest.mark.usefixtures("active_run")
@@ -268,24 +261,26 @@ def test_summary_reports_machines_that_a_restarted_coordinator_does_not_know(pag
 
 def test_takeover_has_one_row_with_all_shards_and_the_time_lost(page: Page, active_run: Run) -> None:
     shared_fields = {"time": "1970-01-01T00:00:01.400Z", "from_tick": 2679, "to_tick": 3166, "worker": "worker-1"}
+    shared_fields |= {"lost_millis": 500, "recovery_tick": 3170, "ongoing": False}
     events = [
         {**shared_fields, "shard": shard, "type": event_type, "detail": detail}
         for shard in [0, 1, 2, 4, 6, 8, 10, 12]
         for event_type, detail in [("takeover", "from worker-9"), ("replay", "from a checkpoint")]
     ]
-    tick_times = [
-        {"tick": tick, "epoch_millis": epoch_millis, "duration_nanos": duration_millis * 1_000_000}
-        for tick, epoch_millis, duration_millis in [(3166, 1000, 100), (3167, 1600, 600), (3168, 1700, 100)]
-    ]
-    page.transform_responses("/tick-times", f"() => {json.dumps(tick_times)}")
     page.transform_responses("/events", f"() => {json.dumps(events)}")
     page.select_run(active_run)
 
     page.wait_for_text(
         "events",
-        r"from worker-9; replayed up to 488 ticks from a checkpoint\s+0\u20132, 4, 6, 8, 10, 12\s+3,166\s+0\.5 s",
+        r"from worker-9; replayed up to 488 ticks from a checkpoint\s+0\u20132, 4, 6, 8, 10, 12\s+3,166\s+0\.5 s\s",
     )
     assert page.count_elements("#events .takeover, #events .replay") == 1
+
+    unmeasured = {**events[0], "detail": "from worker-7", "lost_millis": -1, "recovery_tick": -1}
+    page.transform_responses(
+        "/events", f"() => {json.dumps([unmeasured, *events, {**events[0], 'detail': 'from worker-8'}])}"
+    )
+    page.wait_for_text("events", r"worker-8.* 0\.5 s, shared by 2 rows(?s:.*)worker-7.* not measured")
 
 
 def test_infectious_curve_is_shown_when_it_is_the_last_state(
@@ -294,34 +289,89 @@ def test_infectious_curve_is_shown_when_it_is_the_last_state(
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 7, "model.states": [*"SERI"]})
     page.select_run(run)
     page.wait_for_text("curves", r"tick\s*7\s")
-    assert page.list_properties("#curves .u-series:not(.u-off) .u-label", "textContent") == ["tick", *"ERI"]
+    assert page.list_properties(VISIBLE_SERIES_SELECTOR, "name") == [*"EI"]
+
+
+def test_curves_of_the_covid_example_are_readable(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    options = ["--people", 2000, "--profile", "regional", "--weighted", "--shards", 2]
+    run_tickgraph("graph", "generate", *options, "--output", tmp_path)
+    parent = cluster.submit_run(REPOSITORY / "examples" / "covid.toml", tmp_path, {"ticks": 130})
+    parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    fork = parent.fork_at_tick(130, {"ticks": 200})
+    page.browser.execute_script(RECORD_LABELS_SCRIPT)
+    page.select_run(fork)
+
+    page.wait_for_text("curves", r"(?s)fork at tick 130 \(2020-07-09\).*Values at tick 200 \(2020-09-17\)")
+    wait_until(lambda: {"2020-05-01", "2020-07-01"} <= set(page.browser.execute_script("return labels")))
+    wait_until(lambda: page.browser.execute_script("return document.querySelector('.fork-marker').style.left") == "65%")
+    assert page.list_properties(VISIBLE_SERIES_SELECTOR, "name") == [*"EAIH"]
+    script = "return [...document.querySelectorAll('#curve-legend .line')].map((line) => line.style.borderTopColor)"
+    assert len(set(page.browser.execute_script(script))) == page.count_elements("#curve-legend input") == 23
+    assert page.list_properties("#curves", "scrollHeight") == page.list_properties("#curves", "clientHeight")
+
+    # The focus moves from this control to S and then to E.
+    page.browser.find_element(By.ID, "logarithmic").send_keys(Keys.SPACE)
+    ActionChains(page.browser).send_keys(Keys.TAB, Keys.SPACE, Keys.TAB, Keys.SPACE).perform()
+    assert page.list_properties(VISIBLE_SERIES_SELECTOR, "name") == [*"SAIH"]
+    page.select_run(parent)
+    page.browser.refresh()
+    page.wait_for_text("curves", "Values at tick 130")
+    assert page.list_properties(VISIBLE_SERIES_SELECTOR, "name") == [*"SAIH"]
+    assert "fork at" not in page.read_text("curves")
+
+    page.set_viewport(640, 900)
+    wait_until(lambda: not page.has_horizontal_overflow("html, #curves, #chart, #run-list"))
 
 
 def test_run_list_describes_and_filters_runs(page: Page, cluster: Cluster, graph_directory: Path) -> None:
     seed = 2**63 - 1
+    key = "model.transmissions.0.probability"
+    unrelated = cluster.submit_toml(SHORT_SCENARIO, cluster.upload_graph(graph_directory), owner="lab-a2")
     parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 20}, name="baseline", owner="lab-a")
     variant = cluster.submit_run(
-        ENDEMIC_SCENARIO, graph_directory, {"ticks": 31, "seed": seed}, name="<em>closure</em>", owner="lab-b"
+        ENDEMIC_SCENARIO, graph_directory, {"ticks": 31, "seed": seed, key: 0.031}, name="<em>high</em>", owner="lab-b"
     )
     parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
-    fork = parent.fork_at_tick(10, {"ticks": 310})
+    closure = 'model.interventions.0={type="closure", factor=0.5}'
+    run_tickgraph("fork", parent.run_id, "--tick", 10, "--set", closure, "--owner", "lab-c", *cluster.command_options)
+    fork = cluster.get_run(cluster.list_runs()[-1].run_id)
+    expected_cards = [
+        rf"Run {variant.run_id} endemic · <em>high</em>\ncompleted\nticks=31\nseed={seed}\n{key}=0.031\n"
+        rf"lab-b · seed={seed} · duration \d",
+        rf"Run {fork.run_id} endemic\ncompleted\n{re.escape(closure)}\n"
+        rf"lab-c · fork of run {parent.run_id} at tick 10 · seed=42",
+    ]
 
-    page.wait_for_text(
-        "run-list", rf"<em>closure</em> · lab-b\s+seed={seed} · duration \d+ \w+\s+Differs from run \d+:[^/]*ticks=31\s"
-    )
-    page.wait_for_text(
-        "run-list", rf"parent={parent.run_id} at tick 10 · seed=42.*\s+Differs from run {parent.run_id}:\s+ticks=310\s"
-    )
+    page.wait_for_text("run-list", rf"Run {unrelated.run_id} signal-audit\ncompleted\nlab-a2 · seed=")
+    for pattern in expected_cards:
+        page.wait_for_text("run-list", pattern)
     assert page.count_elements("em") == 0
-    filter_input = page.browser.find_element(By.ID, "run-filter")
     expected_runs_by_filter = {
         "BASELINE lab-a": [parent],
+        "owner=lab-a": [parent],
+        "owner=lab-b state=completed": [variant],
         f"seed={seed}": [variant],
-        "ticks=31": [variant],
+        "ticks=3": [],
+        key: [variant],
+        f"{key}=0.031": [variant],
+        "model.transmissions[0].probability=0.031": [variant],
+        closure: [fork],
+        "model.interventions.0.factor=0.5": [fork],
         f"parent={parent.run_id}": [fork],
         "baseline lab-b": [],
     }
     for filter_text, expected_runs in expected_runs_by_filter.items():
-        filter_input.clear()
-        filter_input.send_keys(filter_text)
-        assert page.list_properties("#run-list a", "hash") == [f"#{run.run_id}" for run in expected_runs]
+        assert page.filter_runs(filter_text) == [run.run_id for run in expected_runs], filter_text
+
+    page.filter_runs("lab-")
+    for run in [unrelated, parent]:
+        run.delete_run()
+    wait_until(lambda: page.count_elements("#run-list a") == 2)
+    for pattern in expected_cards:
+        page.wait_for_text("run-list", pattern)
+
+    page.transform_responses("/runs", f"(runs) => Array(20).fill(runs.find((run) => run.run_id === {variant.run_id}))")
+    wait_until(lambda: page.count_elements("#run-list a") == 20)
+    for width in [1280, 640]:
+        page.set_viewport(width, 800)
+        wait_until(lambda: page.browser.execute_script(COUNT_VISIBLE_CARDS_SCRIPT) >= 4)

@@ -3,6 +3,8 @@
 const TOKEN_KEY = "tickgraph.token";
 const TIMEOUT_MILLIS = 10_000;
 
+export const NO_RESPONSE_CAUSE = "the coordinator has not responded";
+
 export class UnauthorizedError extends Error {}
 
 export function hasToken() {
@@ -13,16 +15,22 @@ export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** Also deletes the selection of counters, whose names are data of the cluster. */
 export function deleteToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
+}
+
+/** The messages of fetch, such as "Failed to fetch", name no cause. */
+function translateNetworkError(error) {
+  throw new Error(error.name === "TimeoutError" ? NO_RESPONSE_CAUSE : "the coordinator is unreachable", { cause: error });
 }
 
 export async function fetchJson(path) {
   const response = await fetch(`api/v1/${path}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-  });
-  const body = await response.json();
+  }).catch(translateNetworkError);
+  const body = await response.json().catch(translateNetworkError);
   if (!response.ok) {
     throw response.status === 401 ? new UnauthorizedError(body.error) : new Error(body.error);
   }

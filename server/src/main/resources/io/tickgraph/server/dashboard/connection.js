@@ -15,11 +15,12 @@ export function markCurrent() {
   showMessage("connection-error", "");
 }
 
-export function markOutOfDate(cause) {
+/** `fragment` selects the run on the other coordinators. */
+export function markOutOfDate(cause, fragment) {
   const links = Object.entries(coordinatorUrls)
     .filter(([, url]) => new URL(url).origin !== location.origin)
     .sort()
-    .map(([name, href]) => Object.assign(createElement("a", "", name), { href }));
+    .map(([name, url]) => Object.assign(createElement("a", "", name), { href: `${url}/${fragment}` }));
   const sentences = [
     `This page is out of date (${cause}).`,
     lastUpdateMillis && `Last update: ${formatTime(lastUpdateMillis)}.`,

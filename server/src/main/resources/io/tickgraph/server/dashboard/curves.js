@@ -1,34 +1,38 @@
-// The chart of a run's counters.
+// The data of a run's curves.
 
 import { fetchJson } from "./api.js";
-import { getElement, showMessage } from "./dom.js";
-import { formatCompact, formatInteger } from "./format.js";
-import uPlot from "./uPlot.esm.js";
+import { Calendar } from "./calendar.js";
+import { Chart } from "./chart.js";
+import { showMessage } from "./dom.js";
+import { formatInteger } from "./format.js";
+import { fetchScenario } from "./scenarios.js";
+import { describeSeries } from "./series.js";
 
 const MAX_TICK_COUNT = 50_000;
 const VALUES_PER_REQUEST = 200_000;
 const FIRST_PAGE_TICK_COUNT = 1000;
-const HEIGHT = 290;
-const COLORS = ["#64748b", "#f59e0b", "#ef4444", "#10b981", "#3b82f6", "#a855f7", "#ec4899", "#14b8a6"];
-const AXIS_STYLE = {
-  stroke: "#7b8798",
-  font: "12px Inter, system-ui, sans-serif",
-  grid: { stroke: "#7b879826", width: 1 },
-  ticks: { show: false },
-};
 
 /** The latest committed ticks of one run. They never change, so each is fetched once. */
 export class Curves {
   lastTick;
   #ticks = [];
   #valuesByCounter = new Map();
-  #plot;
-  #infectiousStates;
+  #chart;
+  #chartedCounterCount;
+  #createChart;
 
-  /** `infectiousStates` is empty if they are unknown. */
-  constructor(runId, infectiousStates) {
+  static async create(run) {
+    const [scenario, calendar] = await Promise.all([fetchScenario(run), fetchJson(`runs/${run.run_id}/calendar`)]);
+    return new Curves(
+      run.run_id,
+      (names) => new Chart(describeSeries(names, scenario.infectedStates), Calendar.parse(calendar), run.fork_tick),
+    );
+  }
+
+  /** `createChart` takes the names of the counters. */
+  constructor(runId, createChart) {
     this.runId = runId;
-    this.#infectiousStates = infectiousStates;
+    this.#createChart = createChart;
   }
 
   /** Fetches one page of the ticks up to `committedTick`. */
@@ -49,25 +53,18 @@ export class Curves {
   }
 
   renderChart() {
-    const container = getElement("curves");
-    const size = { width: container.clientWidth, height: HEIGHT };
-    const columns = this.#listColumns().map((column) => column.slice());
-    if (this.#plot?.series.length !== columns.length) {
+    if (!this.#chart || this.#chartedCounterCount !== this.#valuesByCounter.size) {
       this.destroyChart();
-      this.#plot = new uPlot({ ...size, ...this.#createOptions() }, columns, container);
-    } else {
-      const { min, max } = this.#plot.scales.x;
-      const isZoomed = min > this.#plot.data[0][0] || max < this.#plot.data[0].at(-1);
-      this.#plot.setData(columns, !isZoomed);
-      if (this.#plot.width !== size.width) {
-        this.#plot.setSize(size);
-      }
+      this.#chart = this.#createChart([...this.#valuesByCounter.keys()]);
+      this.#chartedCounterCount = this.#valuesByCounter.size;
     }
+    this.#chart.setData(this.#listColumns().map((column) => column.slice()));
     showMessage("curve-note", this.#ticks[0] > 0 ? `the latest ${formatInteger(MAX_TICK_COUNT)} ticks` : "");
   }
 
   destroyChart() {
-    this.#plot?.destroy();
+    this.#chart?.destroy();
+    this.#chart = undefined;
   }
 
   #listColumns() {
@@ -84,36 +81,5 @@ export class Curves {
     this.#valuesByCounter.forEach((values, name) => values.push(tick.counters[name] ?? null));
     this.#ticks.push(tick.tick);
     this.lastTick = tick;
-  }
-
-  #createOptions() {
-    const names = [...this.#valuesByCounter.keys()];
-    // In a compartmental model, the first and the last state are usually far larger than the infected ones.
-    const states = names.filter((name) => this.#valuesByCounter.has(`new_${name}`));
-    const infectiousStates = states.filter((name) => this.#infectiousStates.includes(name));
-    const shownStates = new Set([...infectiousStates, ...states.slice(1, infectiousStates.length > 0 ? -1 : undefined)]);
-    const shownNames = (states.length > 2 ? [...shownStates] : names).slice(0, COLORS.length);
-    // Without a cursor, the legend shows the latest values.
-    const formatValue = (plot, _value, seriesIndex, index) => {
-      const value = plot.data?.[seriesIndex].at(index ?? -1);
-      return typeof value === "number" ? formatInteger(value) : "–";
-    };
-    const series = names.map((label, index) => ({
-      label,
-      show: shownNames.includes(label),
-      stroke: COLORS[index % COLORS.length],
-      fill: `${COLORS[index % COLORS.length]}1a`,
-      width: 2,
-      points: { show: false },
-      value: formatValue,
-    }));
-    return {
-      scales: { x: { time: false } },
-      axes: [
-        { ...AXIS_STYLE, size: 30, space: 80 },
-        { ...AXIS_STYLE, values: (_plot, values) => values.map(formatCompact) },
-      ],
-      series: [{ label: "tick", value: formatValue }, ...series],
-    };
   }
 }

@@ -1,12 +1,12 @@
 // The timeline and table of a run's events.
 
 import { createBadge, createElement, createTable, renderInto } from "./dom.js";
-import { fetchLostSeconds, listCoordinatorFailures } from "./faults.js";
-import { formatCount, formatInteger, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatInteger, formatTime } from "./format.js";
 
 const GROUP_INTERVAL_MILLIS = 2000;
 const MAX_GROUP_COUNT = 500;
-const MAX_MEASURED_GROUP_COUNT = 20;
+const MAX_PRECISE_SECONDS = 100;
+const USER_REQUEST_TEXT = "by the user";
 const HEADINGS = ["Time", "Event", "Detail", "Shards", "Tick", "Time lost", "Workers"];
 
 function areSimultaneous(earlierEvent, laterEvent) {
@@ -28,7 +28,9 @@ function groupEvents(events) {
     }
     const cause = `${event.type} ${event.detail}`;
     const group = latestGroupsByCause.get(cause);
-    const isSameFault = group && (areSimultaneous(group[0], event) || group[0].to_tick === event.to_tick);
+    const isSameFault =
+      group?.[0].recovery_tick === event.recovery_tick &&
+      (areSimultaneous(group[0], event) || group[0].to_tick === event.to_tick);
     if (event.type === "migration" && groups.at(-1)?.[0].type === "migration") {
       groups.at(-1).push(event);
     } else if (isSameFault && event.shard >= 0) {
@@ -67,16 +69,44 @@ function formatDetail(group) {
   return [formatDistinct(causes, 1), replayText].filter(Boolean).join("; ");
 }
 
-function createCells(group, lostSeconds) {
+/** The delay of a resumption is that of its pause, and a migration has none. */
+function hasTimeLost([event]) {
+  return !["resume", "migration"].includes(event.type);
+}
+
+function formatTimeLost(group, groups) {
+  const [event] = group;
+  if (!hasTimeLost(group)) {
+    return "";
+  }
+  if (event.lost_millis < 0) {
+    return event.ongoing ? "ongoing" : "not measured";
+  }
+  const seconds = event.lost_millis / 1000;
+  const rowCount = groups.filter((other) => hasTimeLost(other) && other[0].recovery_tick === event.recovery_tick).length;
+  const duration = seconds < MAX_PRECISE_SECONDS ? `${seconds.toFixed(1)} s` : formatDuration(seconds);
+  return rowCount > 1 ? `${duration}, shared by ${rowCount} rows` : duration;
+}
+
+/** Returns the group of the pause for a missing resource whose reason the run's summary shows, if there is one. */
+function findCurrentShortage(run, groups) {
+  const group = groups.find(([event]) => ["pause", "resume"].includes(event.type));
+  const isShortage = (text) => !text.includes(USER_REQUEST_TEXT);
+  return run.state === "PAUSED" && group?.[0].type === "pause" && [run.reason, group[0].detail].every(isShortage)
+    ? group
+    : undefined;
+}
+
+function createCells(group, groups, isCurrentShortage) {
   const ticks = group.map((event) => Math.max(0, event.to_tick));
   const [firstTick, lastTick] = [Math.min(...ticks), Math.max(...ticks)].map(formatInteger);
   return [
     formatTime(group[0].time),
     createBadge(group[0].type),
-    formatDetail(group),
+    isCurrentShortage ? "for the reason above" : formatDetail(group),
     group[0].shard < 0 ? "all" : formatShards(group),
     group[0].type === "migration" && firstTick !== lastTick ? `${firstTick}–${lastTick}` : lastTick,
-    typeof lostSeconds === "number" ? `${lostSeconds.toFixed(1)} s` : "–",
+    formatTimeLost(group, groups),
     formatDistinct(group.map((event) => event.worker), 3),
   ];
 }
@@ -88,13 +118,9 @@ function createMarker([event], lastTick) {
   return marker;
 }
 
-export async function renderEvents(run, events) {
-  const groups = [...groupEvents(events), ...listCoordinatorFailures(run).map((event) => [event])]
-    .sort(([first], [second]) => Date.parse(second.time) - Date.parse(first.time))
-    .slice(0, MAX_GROUP_COUNT);
-  const lostSeconds = await Promise.all(
-    groups.slice(0, MAX_MEASURED_GROUP_COUNT).map((group) => group[0].type === "takeover" && fetchLostSeconds(run, group)),
-  );
+export function renderEvents(run, events) {
+  const groups = groupEvents(events).slice(0, MAX_GROUP_COUNT);
+  const currentShortage = findCurrentShortage(run, groups);
   const lastTick = Math.max(1, run.committed_tick, ...events.map((event) => event.to_tick));
   renderInto(
     "timeline",
@@ -106,6 +132,6 @@ export async function renderEvents(run, events) {
     "events",
     groups.length === 0
       ? createElement("span", "muted", "No events.")
-      : createTable(HEADINGS, groups.map((group, index) => createCells(group, lostSeconds[index]))),
+      : createTable(HEADINGS, groups.map((group) => createCells(group, groups, group === currentShortage))),
   );
 }

@@ -1,14 +1,12 @@
 // Sign-in and the polling loop. One refresh runs at a time, so an older response never replaces a newer one.
 
-import { UnauthorizedError, deleteToken, fetchJson, hasToken, storeToken } from "./api.js";
+import { NO_RESPONSE_CAUSE, UnauthorizedError, deleteToken, fetchJson, hasToken, storeToken } from "./api.js";
 import { markCurrent, markOutOfDate, recordCoordinatorUrls } from "./connection.js";
 import { Curves } from "./curves.js";
 import { getElement, showMessage } from "./dom.js";
 import { renderEvents } from "./events.js";
-import { recordCoordinatorFailures } from "./faults.js";
 import { renderRunList } from "./run-list.js";
 import { recordCommits, renderRunSummary, sortRuns } from "./runs.js";
-import { fetchScenario, listInfectiousStates } from "./scenarios.js";
 import { renderShards } from "./shards.js";
 import { renderTimings } from "./timings.js";
 import { renderCluster } from "./workers.js";
@@ -23,7 +21,7 @@ let curves;
 async function refreshRun(run, cluster) {
   const lastTrustedTick = run.first_suspect_tick < 0 ? run.committed_tick : run.first_suspect_tick - 1;
   const isReusable = curves?.runId === run.run_id && (curves.lastTick?.tick ?? -1) <= lastTrustedTick;
-  const runCurves = isReusable ? curves : new Curves(run.run_id, listInfectiousStates(await fetchScenario(run)));
+  const runCurves = isReusable ? curves : await Curves.create(run);
   const views = ["shards", "events", "timings"].map((view) => fetchJson(`runs/${run.run_id}/${view}`));
   const [shards, events, timings] = await Promise.all(views);
   await runCurves.fetchNewTicks(lastTrustedTick);
@@ -36,13 +34,17 @@ async function refreshRun(run, cluster) {
   curves.renderChart();
   renderShards(run, shards, events, cluster);
   renderTimings(timings);
-  await renderEvents(run, events);
+  renderEvents(run, events);
 }
 
 /** The fragment of the URL selects a run. Without one, the page stays with the run that it showed first. */
 function selectRun(runs) {
   const findRun = (runId) => runs.find((run) => run.run_id === runId);
   return location.hash ? findRun(Number(location.hash.slice(1))) : (findRun(curves?.runId) ?? runs[0]);
+}
+
+function reportOutOfDate(cause) {
+  markOutOfDate(cause, location.hash || (curves ? `#${curves.runId}` : ""));
 }
 
 async function refreshPage() {
@@ -52,7 +54,6 @@ async function refreshPage() {
   getElement("sign-out").hidden = false;
   recordCommits(runs);
   recordCoordinatorUrls(cluster);
-  recordCoordinatorFailures(cluster, runs);
   renderCluster(cluster, runs);
   renderRunList(runs, run);
   if (run) {
@@ -74,7 +75,7 @@ function waitForNextPoll() {
 async function pollUntilUnauthorized() {
   getElement("sign-in").hidden = true;
   while (hasToken()) {
-    const timer = setTimeout(markOutOfDate, OUT_OF_DATE_MILLIS, "the coordinator has not responded");
+    const timer = setTimeout(reportOutOfDate, OUT_OF_DATE_MILLIS, NO_RESPONSE_CAUSE);
     try {
       if (!document.hidden) {
         await refreshPage();
@@ -86,7 +87,7 @@ async function pollUntilUnauthorized() {
         getElement("sign-in-error").hidden = false;
         break;
       }
-      markOutOfDate(error.message);
+      reportOutOfDate(error.message);
     } finally {
       clearTimeout(timer);
     }
@@ -104,6 +105,10 @@ getElement("sign-in").addEventListener("submit", (event) => {
   storeToken(getElement("token").value.trim());
   event.target.reset();
   pollUntilUnauthorized();
+});
+getElement("logarithmic").addEventListener("change", () => {
+  curves.destroyChart();
+  curves.renderChart();
 });
 getElement("sign-out").addEventListener("click", () => {
   deleteToken();

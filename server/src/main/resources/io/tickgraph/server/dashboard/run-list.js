@@ -1,101 +1,62 @@
-// The list of runs and its filter.
+// The list of runs.
 
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, getElement, renderInto } from "./dom.js";
-import { formatCount, formatDuration, formatInteger } from "./format.js";
-import { createProgressMeter, formatProgress, formatTimeLeft, getStateLabel, listLabels } from "./runs.js";
-import { fetchScenario, findScenario, listOverrides } from "./scenarios.js";
+import { formatCount, formatDuration } from "./format.js";
+import { filterRuns, hasFilter } from "./run-filter.js";
+import {
+  createOverrideList,
+  createProgressMeter,
+  formatProgress,
+  formatTimeLeft,
+  formatTitle,
+  getStateLabel,
+  listLabels,
+} from "./runs.js";
+import { fetchScenario, findScenario } from "./scenarios.js";
 import { sumTickSeconds } from "./timings.js";
 
 const MAX_LISTED_RUN_COUNT = 200;
-const MAX_LISTED_OVERRIDE_COUNT = 4;
 
 /** The total tick time of each run, and the committed tick at which it was fetched. */
 const durationsByRunId = new Map();
 
 let allRuns = [];
 let selectedRun;
-let baselineRunsByGraphId = new Map();
 let isFetching = false;
-
-/** Returns the scenario with which that of `run` is compared, if it has been fetched. */
-function findBaseline(run) {
-  return run.fork_tick >= 0 ? findScenario(run)?.origin : findScenario(baselineRunsByGraphId.get(run.graph_id));
-}
-
-function hasScenarios(run) {
-  return Boolean(findScenario(run) && findBaseline(run));
-}
-
-function listRunOverrides(run) {
-  return hasScenarios(run) ? listOverrides(findScenario(run), findBaseline(run)) : [];
-}
-
-function listInputs(run) {
-  return [
-    run.parent_run_id >= 0 && `parent=${run.parent_run_id} at tick ${formatInteger(run.fork_tick)}`,
-    findScenario(run) && `seed=${findScenario(run).seed}`,
-  ].filter(Boolean);
-}
-
-function listFilterTerms() {
-  return getElement("run-filter").value.toLowerCase().split(/\s+/).filter(Boolean);
-}
-
-/** A term KEY=VALUE must match the whole value, so that seed=1 excludes seed=12. */
-function matchesTerm(run, term) {
-  const fields = [`run=${run.run_id}`, getStateLabel(run), ...listLabels(run), ...listInputs(run)];
-  const text = `${[...fields, ...listRunOverrides(run)].join(" ")} `.toLowerCase();
-  return text.includes(/=./.test(term) ? `${term} ` : term);
-}
-
-function filterRuns() {
-  const terms = listFilterTerms();
-  return allRuns.filter((run) => terms.every((term) => matchesTerm(run, term)));
-}
 
 /** A filter needs the scenarios of all runs. */
 function listRequiredRuns() {
-  return listFilterTerms().length > 0 ? allRuns : allRuns.slice(0, MAX_LISTED_RUN_COUNT);
+  return hasFilter() ? allRuns : allRuns.slice(0, MAX_LISTED_RUN_COUNT);
 }
 
-function createOverrideList(run) {
-  const overrides = listRunOverrides(run);
-  const omittedCount = overrides.length - MAX_LISTED_OVERRIDE_COUNT;
-  const baselineRunId = findBaseline(run)?.runId;
-  const lines = [
-    overrides.length > 0 && `Differs from ${baselineRunId >= 0 ? `run ${baselineRunId}` : "its parent"}:`,
-    ...overrides.slice(0, MAX_LISTED_OVERRIDE_COUNT),
-    omittedCount > 0 && `and ${omittedCount} more`,
-  ];
-  const list = createElement("div", "overrides", ...lines.filter(Boolean).map((line) => createElement("div", "", line)));
-  list.title = overrides.join("\n");
-  return list;
+function createProgress(run) {
+  const timeLeft = formatTimeLeft(run);
+  const estimate = createElement("span", "estimate", timeLeft && `${timeLeft} left`);
+  return createElement("div", "progress muted", createProgressMeter(run), formatProgress(run), estimate);
 }
 
 function createListEntry(run) {
-  const timeLeft = formatTimeLeft(run);
-  const estimate = createElement("span", "estimate", timeLeft && `${timeLeft} left`);
   const seconds = durationsByRunId.get(run.run_id)?.seconds;
-  const details = [...listInputs(run), seconds > 0 && `duration ${formatDuration(seconds)}`];
+  const details = [...listLabels(run), seconds > 0 && `duration ${formatDuration(seconds)}`];
+  const hasProgress = run.state !== "COMPLETED" && run.committed_tick >= 0;
+  const title = createElement("span", "", createElement("b", "", `Run ${run.run_id}`), ` ${formatTitle(run)}`);
   const link = createElement(
     "a",
     run === selectedRun ? "card selected" : "card",
-    createElement("span", "row", createElement("b", "", `Run ${run.run_id}`), createBadge(getStateLabel(run))),
-    createElement("div", "", listLabels(run).join(" · ")),
-    createElement("div", "muted", details.filter(Boolean).join(" · ")),
+    createElement("div", "row", title, createBadge(getStateLabel(run))),
     createOverrideList(run),
-    createProgressMeter(run),
-    createElement("span", "row muted", formatProgress(run), estimate),
+    createElement("div", "muted", details.filter(Boolean).join(" · ")),
+    ...(hasProgress ? [createProgress(run)] : []),
   );
   link.href = `#${run.run_id}`;
   return link;
 }
 
 function renderEntries() {
-  const runs = filterRuns();
+  const runs = filterRuns(allRuns);
   const omittedCount = runs.length - MAX_LISTED_RUN_COUNT;
-  const pendingCount = listRequiredRuns().filter((run) => !hasScenarios(run)).length;
+  const pendingCount = listRequiredRuns().filter((run) => !findScenario(run)).length;
   const notes = [
     runs.length < allRuns.length && `${runs.length} of ${formatCount(allRuns.length, "run")}.`,
     omittedCount > 0 && `${omittedCount} more. Use the filter to list them.`,
@@ -112,7 +73,6 @@ function renderEntries() {
 async function fetchDetails() {
   for (const run of listRequiredRuns()) {
     await fetchScenario(run);
-    await fetchScenario(baselineRunsByGraphId.get(run.graph_id) ?? run);
     if (durationsByRunId.get(run.run_id)?.tick !== run.committed_tick) {
       const seconds = sumTickSeconds(await fetchJson(`runs/${run.run_id}/timings`));
       durationsByRunId.set(run.run_id, { tick: run.committed_tick, seconds });
@@ -123,8 +83,6 @@ async function fetchDetails() {
 export function renderRunList(runs, newSelectedRun) {
   allRuns = runs;
   selectedRun = newSelectedRun;
-  const newestFirst = runs.filter((run) => run.fork_tick < 0).sort((first, second) => second.run_id - first.run_id);
-  baselineRunsByGraphId = new Map(newestFirst.map((run) => [run.graph_id, run]));
   renderEntries();
   if (!isFetching) {
     isFetching = true;

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createMeter, renderInto, showMessage } from "./dom.js";
 import { formatCompact, formatCount, formatDuration, formatInteger, formatTime } from "./format.js";
+import { findScenario, getScenarioName } from "./scenarios.js";
 
 const RATE_WINDOW_MILLIS = 30_000;
 const MIN_STALL_SECONDS = 3;
@@ -20,10 +21,13 @@ export function isPlaced(run) {
   return !hasEnded(run) && run.state !== "QUEUED";
 }
 
-/** Puts running and paused runs first, then queued ones; within each, the newest first. */
+/** Puts running and paused runs first, then queued ones by position, then the rest; otherwise the newest first. */
 export function sortRuns(runs) {
   const getRank = (run) => (hasEnded(run) ? 2 : Number(run.state === "QUEUED"));
-  return [...runs].sort((first, second) => getRank(first) - getRank(second) || second.run_id - first.run_id);
+  return [...runs].sort(
+    (first, second) =>
+      getRank(first) - getRank(second) || first.queue_position - second.queue_position || second.run_id - first.run_id,
+  );
 }
 
 export function recordCommits(runs) {
@@ -75,13 +79,23 @@ export function getStateLabel(run) {
   return run.first_suspect_tick >= 0 ? "suspect" : run.state.toLowerCase();
 }
 
+export function formatTitle(run) {
+  return [getScenarioName(run), run.name].filter(Boolean).join(" · ");
+}
+
 export function listLabels(run) {
+  const parentName = run.parent_run_id >= 0 ? ` of run ${run.parent_run_id}` : "";
   return [
-    run.name,
+    run.queue_position > 0 && `position ${run.queue_position}`,
     run.owner,
     run.priority !== "normal" && `${run.priority} priority`,
-    run.queue_position > 0 && `position ${run.queue_position}`,
+    run.fork_tick >= 0 && `fork${parentName} at tick ${formatInteger(run.fork_tick)}`,
+    findScenario(run) && `seed=${findScenario(run).seed}`,
   ].filter(Boolean);
+}
+
+export function createOverrideList(run) {
+  return createElement("div", "overrides", ...run.overrides.map((override) => createElement("span", "", override)));
 }
 
 export function createProgressMeter(run) {
@@ -104,11 +118,10 @@ export function renderRunSummary(run, lastTick, shards, cluster) {
   const details = [
     ...listLabels(run),
     `submitted ${formatTime(run.submitted_at)}`,
-    run.fork_tick >= 0 && `forked at tick ${run.fork_tick}`,
-    run.parent_run_id >= 0 && `parent run ${run.parent_run_id}`,
     formatCount(run.shard_count, "shard") + (isPlaced(run) ? ` × ${formatReplicas(run, shards, cluster)}` : ""),
     run.coordinator,
   ];
+  const title = createElement("span", "muted", formatTitle(run));
   const createEstimate = (text) => text && createElement("span", "estimate", text);
   const statistics = {
     "Committed tick": formatProgress(run),
@@ -124,9 +137,10 @@ export function renderRunSummary(run, lastTick, shards, cluster) {
     createElement(
       "div",
       "row",
-      createElement("h1", "", `Run ${run.run_id} `, createBadge(getStateLabel(run))),
+      createElement("h1", "", `Run ${run.run_id} `, title, " ", createBadge(getStateLabel(run))),
       createElement("span", "muted", details.filter(Boolean).join(" · ")),
     ),
+    createOverrideList(run),
     createProgressMeter(run),
     createElement("div", "statistics", ...Object.entries(statistics).map(createStatistic)),
   );

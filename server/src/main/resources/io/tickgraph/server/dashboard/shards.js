@@ -3,7 +3,7 @@
 import { createElement, createLegendEntry, getElement, renderInto } from "./dom.js";
 import { isPlaced } from "./runs.js";
 
-const LEGEND_KINDS = ["active", "sleeping", "replaying", "lost", "recovered"];
+const LEGEND_KINDS = ["active", "sleeping", "waiting", "replaying", "lost", "recovered"];
 const ASPECT_RATIO = 4;
 const MIN_COLUMN_COUNT = 12;
 
@@ -18,7 +18,10 @@ function classifyShard(run, shard, liveWorkerNames, replayedTick) {
   if (!liveWorkerNames.has(shard.worker)) {
     return "lost";
   }
-  if (run.state === "RUNNING" && run.committed_tick <= replayedTick) {
+  if (run.state === "PAUSED") {
+    return "waiting";
+  }
+  if (run.committed_tick <= replayedTick) {
     return "replaying";
   }
   return shard.sleeping ? "sleeping" : "active";

@@ -21,7 +21,7 @@ function createCells(worker, status) {
   ];
 }
 
-export function listUnreachableCoordinators(cluster) {
+function listUnreachableCoordinators(cluster) {
   const liveNames = cluster.coordinators.map((coordinator) => coordinator.name);
   return Object.keys(cluster.coordinator_urls).filter((name) => !liveNames.includes(name));
 }
@@ -38,6 +38,7 @@ export function renderCluster(cluster, runs) {
   const coordinatorCount = Object.keys(cluster.coordinator_urls).length;
   const summary = [
     `${cluster.coordinators.length} of ${formatCount(coordinatorCount, "coordinator")} live`,
+    ...listUnreachableCoordinators(cluster).map((name) => `${name} unreachable`),
     `leader ${cluster.leader}`,
     formatCount(cluster.workers.length, "live worker"),
     cluster.unreachable_workers.length > 0 && `${cluster.unreachable_workers.length} unreachable`,
