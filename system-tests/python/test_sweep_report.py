@@ -54,7 +54,7 @@ def test_report_starts_with_the_main_effect_and_has_standalone_figures(
     for file in [figure_file, copied_file]:
         texts = {element.text for element in ElementTree.parse(file).iter("{http://www.w3.org/2000/svg}text")}
         legend = {"open", f"{SCENARIO_NAME} (model.interventions.0.factor = 0.5)"}
-        assert {"new_E by tick", "new_E", "tick and date", "2024-01-01", *legend} <= texts
+        assert {"new_E by tick", "value of new_E", "tick and date", "2024-01-01", *legend} <= texts
         page.browser.get(file.as_uri())
         assert page.browser.execute_script(LIST_STROKES_SCRIPT) == [
             ["none", "rgb(71, 85, 105)"],

@@ -141,7 +141,7 @@ final class SweepReport {
                     firstVariant += VARIANTS_PER_CHART) {
                 List<Row> rows = collectRows(summary, counterName, firstVariant);
                 html.append("<div class=\"charts\">");
-                appendChart(counterName + " by tick", counterName, summary, rows, CounterSummary::curve);
+                appendChart(counterName + " by tick", "value of " + counterName, summary, rows, CounterSummary::curve);
                 appendChart(
                         counterName + ": paired difference from " + formatLabel(variants.getFirst()),
                         "difference in " + counterName,
