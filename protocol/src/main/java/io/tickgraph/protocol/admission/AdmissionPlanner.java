@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -98,9 +97,6 @@ public final class AdmissionPlanner {
                             position, startIfPossible(state.findRun(run.id()).orElseThrow())));
             position += run.isInternal() || run.lifecycle().phase().isTerminal() ? 0 : 1;
         }
-        queue.stream()
-                .filter(run -> run.isInternal() && !commandsByRun.containsKey(run.id()))
-                .forEach(run -> explainFork(entries, run));
         if (state.runs().stream().noneMatch(run -> run.lifecycle().isActive())) {
             // An estimate must not keep an idle cluster idle. If the run does not fit, it pauses and names what it
             // lacks.
@@ -111,15 +107,6 @@ public final class AdmissionPlanner {
                     .ifPresent(run -> startRun(run, List.of()));
         }
         return new Plan(commandsByRun, entries);
-    }
-
-    /** Clients do not see a recomputation, so the fork that it serves shows what it waits for. */
-    private void explainFork(Map<Long, QueueEntry> entries, RunRecord recomputation) {
-        String reason = Objects.requireNonNull(entries.get(recomputation.id())).reason();
-        state.findTarget(recomputation)
-                .filter(RunRecord::isAwaitingSnapshot)
-                .ifPresent(fork ->
-                        entries.computeIfPresent(fork.id(), (_, entry) -> new QueueEntry(entry.position(), reason)));
     }
 
     /** Returns the reason to show for {@code run}. */

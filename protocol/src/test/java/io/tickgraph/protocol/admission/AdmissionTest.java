@@ -182,7 +182,7 @@ class AdmissionTest {
                 "fork", 0, fixture.getRun(parentId).getSpec(), 1, Optional.of(new Command.ForkPoint(parentId, 3))));
         long laterId = submitRun(1);
         fixture.applyCommand(Command.Recompute.createForSnapshot(forkId, 3));
-        assertReason(scheduleRuns(), forkId, "CPU");
+        assertReason(scheduleRuns(), laterId + 1, "CPU");
         fixture.applyCommand(new Command.DeleteRun(2));
         scheduleRuns();
         assertActiveRuns(1, 3, 4, 5);
