@@ -101,3 +101,37 @@ Each fix was checked by putting its classes before those of fb99e50, where the s
 
 The first two have the same symptom and different causes. For the third, skipping the comparison after a timeout was rejected, because it would
 deliver an unverified state.
+
+## One rule for run slots
+
+Recomputations needed no slot, and a paused run gave its slots up without asking for them again. So 30 low-priority forks left a high-priority run 618
+of its 7,263 ticks in 10 s, and pausing and resuming four runs put eight on four slots.
+
+| Question | Options | Choice |
+|---|---|---|
+| A paused run | Frees its slots, and a resumption is a new kind of queue entry; or keeps them until it is pre-empted | The second. Any run may already pre-empt a paused one, and a pre-empted run already queues. It adds no state, and covers stalls too. The cost is a replay after a pause on a full cluster, and up to 60 s for which a stalled run holds slots |
+| The recomputation of a fork's first state | Ahead of the queue, as before; or at the fork's position | The second. Otherwise forks overtake other owners |
+| Exports and repairs | No slot; an ordinary slot; or one spare slot per machine | The last. With ordinary slots, an export or the repair of a lost history could wait for days |
+| A recovery | A slot of its own; or its target's | Its target's, which executes nothing meanwhile |
+
+Only the chosen options were built.
+
+## Jars that do not fit together
+
+The worker killed the child that most exceeded its estimate, and counted that as the model's crash. Three low-priority jars with tables of 550 MiB
+thus failed a high-priority one with 700 MiB. A pre-empted jar also kept its JVMs, with their static data.
+
+Now a process is at fault only if it exceeds the limit alone. Workers report each run's peak, and the leader pre-empts the runs that do not fit, by
+priority and submission. The worker gets the same order in the reply to its heartbeat, and evicts by it until the leader has acted.
+
+| Option | Verdict |
+|---|---|
+| Evict the process that most exceeds its reservation, or that grew last | Not built. The first is the large main job again, and the second is unreliable when runs start within seconds of each other |
+| Charge measured memory to the ordinary reservation | Not built. That is checked for the whole cluster, so a run could resume onto the same full worker without end. The 256 MB young generation of each JVM would also count against small workers |
+| Follow `MemAvailable` | Not built. It needs a margin against a JVM that fills a gigabyte per second, and does not know a container's limit |
+| **A limit per worker, lowered after a kill by the kernel** | Chosen. First and second JVMs together may exceed the machine, so the kernel can act before the worker does. Its `oom_kill` counter tells that from a user's kill. The test injects the counter; no real kill by the kernel was tested |
+
+A jar can still fail if the kernel kills it beside runs of built-in models only. Their executors are limited to 60% of the machine by default.
+
+A jar's printing was limited per process, so twelve runs added 230 MiB to one worker's log. A budget per worker would silence later runs, and a file
+per run is deleted when the run ends, before anyone reads it. Two rotated files bound it for any number of runs.

@@ -78,3 +78,8 @@ Where the delay comes from was not profiled. The writes run at the priority of d
 
 - Heavy shards get few snapshots: 3 GB on two cores one every four hours. They were not measured.
 - A recovery waits 5 s for a replica to return, and recomputes all shards, so it needs their memory twice or pre-empts its run.
+
+## The capture timeout of slow ticks
+
+The barrier waited 1 s and 2% of the interval for the captures. In a simulation with ticks of 2.3 s, a capture was queued behind its worker's other tasks
+for 2 to 5 s, and six snapshots in a row missed a shard. The timeout now also includes two mean ticks.

@@ -25,3 +25,13 @@ of 45 s is a second guard. One timing assumption remains: a command commits with
 `BlobFaultTest` left a file behind in 7 of the first 100 seeds. A rename had succeeded and the directory's fsync had
 failed, so the file was in no inventory and was never collected. Such a file is now verified and indexed. The same path
 restores a copy after a transient read error; deleting it at once could destroy the last one.
+
+## Blobs that never get a reference
+
+A run that filled the disks with output was pre-empted and deleted, and left 3, 32 and 112 MiB on its workers for an hour. Its last parts were stored but
+never sealed, and so looked like an upload in progress. A shorter timeout would break slow uploads and snapshots. Deleting them from the worker is unsafe,
+because the worker does not know whether the seal was committed, and another run may have stored the same content.
+
+Each copy now records a claim: the run and epoch for which it was stored or confirmed. The commit log rejects the updates of an ended epoch, so an
+unreferenced copy with such a claim can go after the usual 45 s. A repair adds no claim. A client's claim, those of two runs, and one from before a restart
+merge into one that only the hour ends.

@@ -56,3 +56,13 @@ windows of 1 s, both together gave 23.9 ms against 23.0. Adding a real-time even
 `SlackScheduler` therefore applies it only while 12% of the CPU time is available to those threads. Linux lets a thread
 leave the policy only with a nice limit of 20, so without that limit the scheduler does nothing. Its first version read
 every background thread's CPU time four times a second, which cost 3.4% of a core with 8 workers on a machine.
+
+## Where the policies had no effect
+
+| Case | Change |
+|---|---|
+| All threads of a jar's child had one name, and the scheduler selects by name | A thread that serves a background caller has a background name |
+| `cluster start` gave each process a session, and autogroup scheduling compares priorities only within one | One shell in one new session launches all processes. Staying in the terminal's session was rejected, because Java cannot give a child its own process group, and Ctrl-C would end the cluster |
+| Root without `CAP_SYS_NICE` cannot leave `SCHED_IDLE` | None; the documentation was wrong |
+
+The effect of these changes on tick times was not measured.

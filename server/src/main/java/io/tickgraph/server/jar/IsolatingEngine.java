@@ -9,7 +9,7 @@ import java.util.List;
 /** A worker's engine: built-in models execute in this process, and each program of a jar in a child process. */
 public final class IsolatingEngine implements Engine, AutoCloseable {
     private final Engine localEngine;
-    private final long memoryLimitBytes;
+    private final ProcessLimit limit;
     private final JarSupervisor supervisor;
 
     /** Has a memory limit of its own, so that a second execution never ends a process that would fit without it. */
@@ -21,11 +21,19 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
      * @param memoryLimitBytes the resident memory of all child processes together, without those of second executions
      */
     public IsolatingEngine(Engine localEngine, List<String> command, Path directory, long memoryLimitBytes) {
+        this(
+                localEngine,
+                command,
+                directory,
+                new ProcessLimit(memoryLimitBytes, ProcessLimit::readKernelKillCount, System::nanoTime));
+    }
+
+    IsolatingEngine(Engine localEngine, List<String> command, Path directory, ProcessLimit limit) {
         this.localEngine = localEngine;
-        this.memoryLimitBytes = memoryLimitBytes;
+        this.limit = limit;
         var outputLog = new OutputLog(directory, OutputLog.MAX_FILE_BYTES);
-        supervisor = new JarSupervisor(command, directory, outputLog, memoryLimitBytes);
-        secondSupervisor = new JarSupervisor(command, directory, outputLog, memoryLimitBytes);
+        supervisor = new JarSupervisor(command, directory, outputLog, limit);
+        secondSupervisor = new JarSupervisor(command, directory, outputLog, limit);
     }
 
     /** For a jar, the first call of the program reports an invalid scenario. */
@@ -33,17 +41,23 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
         return modelJar.length == 0
                 ? localEngine.loadProgram(scenarioJson, graphManifestJson, modelJar)
-                : new RemoteProgram(supervisor, new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+                : new RemoteProgram(
+                        supervisor,
+                        new MemoryAccount(false),
+                        new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
     }
 
     @Override
     public ShardProgram loadSecondProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
-        return new RemoteProgram(secondSupervisor, new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+        return new RemoteProgram(
+                secondSupervisor,
+                new MemoryAccount(true),
+                new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
     }
 
     @Override
     public long getProcessLimitBytes() {
-        return memoryLimitBytes;
+        return limit.getCurrentBytes();
     }
 
     @Override

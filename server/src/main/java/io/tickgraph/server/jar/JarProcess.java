@@ -33,12 +33,16 @@ final class JarProcess {
 
     private static final ThreadScheduling DEFAULT_SCHEDULING = new ThreadScheduling(0, -1);
 
+    private static final int SIGKILL_STATUS = 137;
+
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
-    private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);
+    private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, SIGKILL_STATUS, 143);
 
     /** The estimated memory of the open executors, with their graph files. */
     final AtomicLong executorBytes = new AtomicLong();
 
+    private final ProcessLimit limit;
+    private final long startKernelKillCount;
     private final Process process;
     private final ProcessOutput output;
     private final ConnectionPool connections;
@@ -63,7 +67,9 @@ final class JarProcess {
     record Crash(String description, Cause cause) {}
 
     /** The child inherits the priority and the CPU affinity of the calling thread. */
-    JarProcess(List<String> command, Path socketDirectory, OutputLog outputLog) throws IOException {
+    JarProcess(List<String> command, Path socketDirectory, OutputLog outputLog, ProcessLimit limit) throws IOException {
+        this.limit = limit;
+        startKernelKillCount = limit.kernelKillCount.getAsLong();
         process = new ProcessBuilder(command).redirectErrorStream(true).start();
         output = new ProcessOutput(process, outputLog);
         connections = new ConnectionPool(process.getOutputStream(), socketDirectory);
@@ -160,7 +166,11 @@ final class JarProcess {
     }
 
     private Crash describeExit(int status) {
-        if (EXTERNAL_SIGNAL_STATUSES.contains(status)) {
+        if (status == SIGKILL_STATUS && limit.kernelKillCount.getAsLong() > startKernelKillCount) {
+            return new Crash(
+                    "was killed by signal 9, probably because the machine ran out of memory",
+                    limit.tryReduce() ? Cause.EVICTION : Cause.SIGNAL);
+        } else if (EXTERNAL_SIGNAL_STATUSES.contains(status)) {
             return new Crash("was killed by signal " + (status - 128), Cause.SIGNAL);
         } else if (!hasConnected) {
             return new Crash("exited with status " + status + " while it started", Cause.MACHINE);

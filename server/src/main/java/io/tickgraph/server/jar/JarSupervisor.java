@@ -20,10 +20,10 @@ final class JarSupervisor implements AutoCloseable {
     private static final int CHECK_INTERVAL_MILLIS = 100;
     private static final int OVERDUE_CALL_CPU_MILLIS = 5000;
 
+    final ProcessLimit limit;
     private final List<String> command;
     private final Path socketDirectory;
     private final OutputLog outputLog;
-    private final long memoryLimitBytes;
 
     /** The children inherit this thread's default priority and affinity. Only it accesses {@link #processes}. */
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -34,11 +34,11 @@ final class JarSupervisor implements AutoCloseable {
 
     private record Supervision(PauseDetector pauses, MemoryAccount memory) {}
 
-    JarSupervisor(List<String> command, Path socketDirectory, OutputLog outputLog, long memoryLimitBytes) {
+    JarSupervisor(List<String> command, Path socketDirectory, OutputLog outputLog, ProcessLimit limit) {
         this.outputLog = outputLog;
         this.socketDirectory = socketDirectory;
         this.command = command;
-        this.memoryLimitBytes = memoryLimitBytes;
+        this.limit = limit;
         thread.execute(this::checkProcesses); // Creates the thread now, and not later from a pinned compute thread.
     }
 
@@ -63,7 +63,8 @@ final class JarSupervisor implements AutoCloseable {
 
     private JarProcess addProcess(MemoryAccount memory) {
         try {
-            var process = new JarProcess(command, socketDirectory, outputLog);
+            var process = new JarProcess(command, socketDirectory, outputLog, limit);
+            limit.addAccount(memory);
             if (processes.isEmpty()) {
                 scheduleCheck();
             }
@@ -103,17 +104,17 @@ final class JarSupervisor implements AutoCloseable {
             samples.add(new Sample(process, supervision.memory().rank, residentBytes));
         });
         samples.sort(Comparator.comparingInt(Sample::rank));
-        long freeBytes = memoryLimitBytes;
-        String limit = "memory limit of " + (memoryLimitBytes >> 20) + " MiB";
+        long freeBytes = limit.maxBytes;
+        String limitText = "memory limit of " + (limit.maxBytes >> 20) + " MiB";
         for (Sample sample : samples) {
             JarProcess process = sample.process();
-            if (sample.residentBytes() > memoryLimitBytes) {
+            if (sample.residentBytes() > limit.maxBytes) {
                 long excessBytes = sample.residentBytes() - process.executorBytes.get();
                 process.killProcess(
-                        "used " + (excessBytes >> 20) + " MiB beyond its shards, and exceeded the " + limit);
+                        "used " + (excessBytes >> 20) + " MiB beyond its shards, and exceeded the " + limitText);
             } else if (sample.residentBytes() > freeBytes) {
                 process.killProcess(
-                        "was evicted, because the worker's model processes together exceeded their " + limit,
+                        "was evicted, because the worker's model processes together exceeded their " + limitText,
                         JarProcess.Cause.EVICTION);
             } else {
                 freeBytes -= sample.residentBytes();

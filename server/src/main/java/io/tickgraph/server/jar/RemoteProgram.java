@@ -14,13 +14,14 @@ final class RemoteProgram implements ShardProgram {
     private final JarSupervisor supervisor;
     private final Request.LoadProgram loadRequest;
     private final CrashHistory crashes = new CrashHistory();
-    private final MemoryAccount memory = new MemoryAccount();
+    private final MemoryAccount memory;
     private final AtomicInteger executorCount = new AtomicInteger();
     private volatile @Nullable ProgramSession session;
     private volatile boolean isClosed;
     private boolean isLoaded;
 
-    RemoteProgram(JarSupervisor supervisor, Request.LoadProgram loadRequest) {
+    RemoteProgram(JarSupervisor supervisor, MemoryAccount memory, Request.LoadProgram loadRequest) {
+        this.memory = memory;
         this.supervisor = supervisor;
         this.loadRequest = loadRequest;
     }
@@ -50,10 +51,7 @@ final class RemoteProgram implements ShardProgram {
     @Override
     public void stopExecutors() {
         isClosed = true;
-        ProgramSession current = session;
-        if (current != null) {
-            current.stopProcess();
-        }
+        releaseProcess();
     }
 
     @Override
@@ -62,7 +60,7 @@ final class RemoteProgram implements ShardProgram {
         if (current != null) {
             current.stopProcess();
         }
-        memory.peakBytes.set(0);
+        supervisor.limit.releaseAccount(memory);
     }
 
     @Override
@@ -89,7 +87,7 @@ final class RemoteProgram implements ShardProgram {
             session = current;
             isLoaded = false;
             if (isClosed) {
-                current.stopProcess();
+                releaseProcess();
             }
         }
         if (!isLoaded) {

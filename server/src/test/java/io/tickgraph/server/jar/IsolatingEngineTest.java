@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
@@ -198,6 +199,41 @@ class IsolatingEngineTest {
             ProcessHandle preferredChild = listChildren().getFirst();
             preferred.releaseProcess();
             preferredChild.onExit().get();
+        }
+    }
+
+    /** Three kills without a tick in between fail a run, unless the processes of another run share the memory. */
+    @Test
+    void lowersItsLimitAfterAKernelKillBesideAnotherRun() throws Exception {
+        var killCount = new AtomicLong();
+        var clock = new AtomicLong();
+        var limit = new ProcessLimit(4L << 30, killCount::get, clock::get);
+        try (var limitedEngine = new IsolatingEngine(new ShardedEngine(), createCommand(), directory, limit)) {
+            ShardProgram neighbour = loadProgram(limitedEngine, "none");
+            neighbour.estimateStateBytes(0);
+            ProcessHandle neighbourChild = listChildren().getFirst();
+            ShardProgram program = loadProgram(limitedEngine, "none");
+            for (int attempt = 1; attempt <= 6; attempt++) {
+                program.estimateStateBytes(0);
+                while (program.getPeakProcessBytes() == 0) {
+                    Thread.sleep(10);
+                }
+                killCount.incrementAndGet();
+                listChildren().stream()
+                        .filter(child -> !child.equals(neighbourChild))
+                        .forEach(ProcessHandle::destroyForcibly);
+                ExecutorLostException loss =
+                        assertThrows(ExecutorLostException.class, () -> program.estimateStateBytes(0));
+                assertMessageMatches("ran out of memory", loss);
+                assertEquals(attempt == 6, loss.isRecurrent());
+                if (attempt == 3) {
+                    assertTrue(limitedEngine.getProcessLimitBytes()
+                            < neighbour.getPeakProcessBytes() + program.getPeakProcessBytes());
+                    neighbour.releaseProcess();
+                }
+            }
+            clock.addAndGet(ProcessLimit.REDUCTION_DURATION.toNanos());
+            assertEquals(limit.maxBytes, limitedEngine.getProcessLimitBytes());
         }
     }
 
