@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class CombinedWords implements CheckedState {
     static final int GATHER_BLOCK_LENGTH = 256;
 
-    private static final int CLEAR_BLOCK_LENGTH = 1024;
     private static final long MAX_NARROW_VALUE = (1L << Integer.SIZE) - 2;
 
     private final NativeArena arena;
@@ -89,7 +88,8 @@ final class CombinedWords implements CheckedState {
      * @param sign -1 to subtract the words, which requires sums; otherwise 1
      */
     void combineBatch(EdgeBatch batch, long[] words, int sign) {
-        if (batch.hasShortRows() || reductions.length != 1 || reductions[0] != Reduction.SUM) {
+        if (reductions.length > 1
+                || (reductions.length == 1 && (reductions[0] != Reduction.SUM || batch.hasShortRows()))) {
             // The loop for one sum in long rows is short enough to overlap its cache misses without this.
             prefetchTargets(batch.targets, 0, batch.targetCount);
         }
@@ -144,23 +144,13 @@ final class CombinedWords implements CheckedState {
         if (address == 0) {
             return;
         }
-        IndexSet targets = counts.getTargets();
-        if (targets == null) {
-            // Each block is cleared while its verification has left it in the cache.
-            long sum = 0;
-            for (int start = 0; start < targetCount; start += CLEAR_BLOCK_LENGTH) {
-                int end = Math.min(targetCount, start + CLEAR_BLOCK_LENGTH);
-                sum += unverified ? sumRange(start, end) : 0;
-                clearRange(start, end);
-            }
-            if (unverified) {
-                verifySum(sum);
-            }
-            checksum = 0;
-            return;
-        }
         corrupt = !isIntact();
         checksum = 0;
+        IndexSet targets = counts.getTargets();
+        if (targets == null) {
+            clearRange(0, targetCount);
+            return;
+        }
         targets.listMembers(scratch);
         for (int word = 0; word < reductions.length; word++) {
             for (int index = 0; index < scratch.getSize(); index++) {
@@ -180,7 +170,9 @@ final class CombinedWords implements CheckedState {
     public boolean isIntact() {
         if (unverified) {
             IndexSet targets = counts.getTargets();
-            verifySum(targets == null ? sumAllWords() : sumWords(targets));
+            long difference = checksum - (targets == null ? sumAllWords() : sumWords(targets));
+            corrupt |= sizeShift == NativeMemory.LONG_SHIFT ? difference != 0 : (int) difference != 0;
+            unverified = false;
         }
         return !corrupt;
     }
@@ -297,25 +289,16 @@ final class CombinedWords implements CheckedState {
                 : Math.max(left ^ Long.MIN_VALUE, right ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     }
 
-    private void verifySum(long sum) {
-        corrupt |= sizeShift == NativeMemory.LONG_SHIFT ? sum != checksum : (int) sum != (int) checksum;
-        unverified = false;
-    }
-
     private long sumAllWords() {
         long sum = 0;
-        for (int start = 0; start < targetCount; start += CLEAR_BLOCK_LENGTH) {
-            sum += sumRange(start, Math.min(targetCount, start + CLEAR_BLOCK_LENGTH));
+        for (long start = address;
+                start < address + targetCount * strideBytes;
+                start += (long) targetCount << sizeShift) {
+            sum += sizeShift == NativeMemory.LONG_SHIFT
+                    ? NativeMemory.sumWords(start, targetCount)
+                    : sumInts(start, targetCount);
         }
         return sum;
-    }
-
-    /** Returns the sum of the words of the targets {@code start..end-1}. */
-    private long sumRange(int start, int end) {
-        int wordCount = (end - start) * reductions.length;
-        return sizeShift == NativeMemory.LONG_SHIFT
-                ? NativeMemory.sumWords(getAddress(start, 0), wordCount)
-                : sumInts(getAddress(start, 0), wordCount);
     }
 
     private static int sumInts(long start, int count) {
