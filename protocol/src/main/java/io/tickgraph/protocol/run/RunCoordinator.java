@@ -355,16 +355,14 @@ public final class RunCoordinator {
     }
 
     private void updateReleaseGate(ClusterView view) {
-        List<WorkerReports> holders = poller.getWorkers().stream()
+        gate.setHeadrooms(poller.getWorkers().stream()
                 .filter(worker -> detector.getHealth(worker.getName()).isHealthy()
-                        && !worker.getReplicas().isEmpty()
-                        && view.workersByName().containsKey(worker.getName()))
-                .toList();
-        gate.setHeadrooms(holders.stream()
+                        && !worker.getReplicas().isEmpty())
                 .mapToLong(worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
-        gate.setFreeDiskSpace(holders.stream()
-                .mapToLong(worker ->
-                        view.workersByName().get(worker.getName()).resources().freeDiskBytes()));
+        gate.setFreeDiskSpace(view.getWorkers().stream()
+                .filter(worker ->
+                        worker.health().isHealthy() && !worker.replicas().isEmpty())
+                .mapToLong(worker -> worker.resources().freeDiskBytes()));
     }
 
     private final class BarrierHost implements Barrier.Host {
