@@ -19,7 +19,7 @@ PAUSE_INTERVAL_TICKS = 300
 PAUSE_SECONDS = 30
 CRASH_INTERVAL_TICKS = 5000
 RESTART_SECONDS = 20
-# Candidates are listed this long before a fault, since the takeover that follows it changes the list.
+# Targets are selected this long before a fault, since the takeover or failover that follows it changes them.
 SELECTION_LEAD_TICKS = 50
 MIN_TICK_SECONDS = 0.006
 
@@ -54,12 +54,12 @@ class FaultLoad:
         status = self._reader.get_json(path)
         try:
             for tick, kinds in self._list_faults(status["committed_tick"], status["final_tick"]):
-                self._wait_for_tick(path, tick - SELECTION_LEAD_TICKS)
+                coordinator = self._wait_for_tick(path, tick - SELECTION_LEAD_TICKS)["coordinator"]
                 shards = self._reader.get_json(f"{path}/shards")
                 status = self._wait_for_tick(path, tick)
                 if status["state"] in TERMINAL_STATES:
                     break
-                self._inject_faults(path, tick, kinds, shards, status["coordinator"])
+                self._inject_faults(path, tick, kinds, shards, coordinator)
             self._wait_for_tick(path, status["final_tick"] + 1)
         finally:
             self._is_finished.set()
