@@ -159,7 +159,7 @@ final class SimulatedDisk implements Disk {
     public void renamePath(String sourcePath, String targetPath) throws IOException {
         countModification();
         Inode inode = getInode(sourcePath);
-        world.blobContents.putIfAbsent(targetPath, Arrays.copyOf(inode.content, inode.sizeBytes));
+        world.recordBlob(targetPath, Arrays.copyOf(inode.content, inode.sizeBytes));
         files.put(targetPath, inode);
         files.remove(sourcePath);
     }

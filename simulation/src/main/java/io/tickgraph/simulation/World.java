@@ -3,6 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.ProtocolSettings;
+import io.tickgraph.storage.BlobFiles;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +27,7 @@ final class World {
     /** Frees each executor and mapping that is open. */
     final Set<Runnable> nativeResources = new LinkedHashSet<>();
 
-    /** The content that each file had when it first got its name by a rename, which for a blob is its hash. */
+    /** The content of each blob of which a disk has held an intact copy, by path. */
     final Map<String, byte[]> blobContents = new HashMap<>();
 
     ProtocolSettings settings = ProtocolSettings.DEFAULTS;
@@ -35,6 +36,13 @@ final class World {
 
     World(long seed) {
         random = new SplittableRandom(seed);
+    }
+
+    /** Ignores a file whose path does not match its hash, such as a blob that was damaged before its rename. */
+    void recordBlob(String path, byte[] content) {
+        if (!blobContents.containsKey(path) && path.equals(BlobFiles.getPath(BlobFiles.computeReference(content)))) {
+            blobContents.put(path, content);
+        }
     }
 
     boolean drawChance(double probability) {

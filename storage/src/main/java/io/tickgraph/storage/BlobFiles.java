@@ -92,6 +92,10 @@ public final class BlobFiles {
         return DIRECTORY + "/" + blob.sha256() + "-" + blob.sizeBytes() + ".v1";
     }
 
+    public static BlobRef computeReference(byte[] content) {
+        return new BlobRef(HexFormat.of().formatHex(createDigest().digest(content)), content.length);
+    }
+
     static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
