@@ -51,6 +51,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 ## Engine
 
 - [Updates in blocks](block-api.md)
+- [Jars, inactive closures, dense and heavy after the block engine](engine-regressions.md)
 - [The cost of an update](column-cache.md)
 - [Deferred edge functions](deferred-edge-functions.md)
 - [Rollouts and seeds that wake everyone](deferred-trigger-wakes.md)
@@ -75,6 +76,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 ## Processes and network
 
 - [When logs and checkpoints are sent](background-traffic.md)
+- [Pacing the traffic of runs that share a link](traffic-pacing.md)
 - [Client failover and safe retries](client-failover.md)
 - [Start-up time of commands](command-startup.md)
 - [Control traffic on 1,000 machines](control-traffic.md)
@@ -110,6 +112,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [The commit log on Ratis](commit-log.md)
 - [Coordinators with outdated or empty disks](coordinator-membership.md)
 - [Dense traffic](dense-traffic.md)
+- [The time lost in a fault](time-lost.md)
 - [Stragglers: detection, takeover and balancing](failure-detection.md)
 - [False failures on overloaded cores](false-failures.md)
 - [Changing the state machine's rules](fences-and-suspect-ticks.md)

@@ -1,9 +1,11 @@
 # Why the main job is not halved
 
-The goal was half of the time of 5bd9ed4. [The result](../docs/performance.md) is 0.72; the runs with 4,000 and 20,000 ticks used
-fb99e50, and the others f4c48d5.
+Twice the goal was about half of the previous release's time. 0.2.0 reached 0.72 of 0.1.0, and the block engine 0.83 to 0.88 of 0.2.0.
 
-## Where a tick goes
+## 0.2.0: where a tick goes
+
+The main job took 560 s against 779 s, and 4,000 ticks with pauses 150, 142 and 150 s against 207, 208 and 202 s. Those runs used
+fb99e50, and the others f4c48d5.
 
 Mean phases of the worker that reports last, in ms per tick of the main job:
 
@@ -23,7 +25,7 @@ Mean phases of the worker that reports last, in ms per tick of the main job:
 
 [Thread priorities](thread-priorities.md) and [warm-up](warm-up.md) have the other experiments.
 
-## Other workloads
+## 0.2.0: other workloads
 
 | Case | Measured | Goal | Largest known cost |
 |---|---|---|---|
@@ -33,3 +35,33 @@ Mean phases of the worker that reports last, in ms per tick of the main job:
 | 8 workers per machine | About 1.45 times one worker, on an intermediate build that lost a machine | 1.1 times | Not measured on the final build |
 
 Each is one run.
+
+## The block engine
+
+The goal was 0.6 of 0.2.0, or about 350 s. [The alternating runs](../docs/performance.md#results) used 7c7ed797. Medians of their phases, in ms per
+tick of the worker that reports last:
+
+| | Compute | Exchange | Encode | Barrier | Executor time of all shards |
+|---|--:|--:|--:|--:|--:|
+| 0.2.0, 2,101 ticks | 22.0 | 3.4 | 0.8 | 7.1 | 835 |
+| 7c7ed797, 2,101 ticks | 18.4 | 3.4 | 0.8 | 7.4 | 612 |
+| 7c7ed797, 20,000 ticks | 11.7 | 3.2 | 0.6 | 7.1 | 529 |
+
+- **Executors** take 0.73 of their former time, where the plan assumed 0.5; see [updates in blocks](block-api.md).
+- **Exchange and barrier**, 10 ms, did not change. They are three crossings of a network whose shortest round trip is 3 ms, and the wait for a
+  coordinator that shares its host. [Less work outside the executors](worker-overhead.md) did not shorten them.
+- **The start** weighs more in a faster run: the first 750 ticks take 1.5 to 1.7 times as long as later ones (0.2.0: 1.5; goal: 1.4).
+
+Whole main jobs, each on other machines and so not comparable within 20%:
+
+| Build | Seconds | Faults besides pauses |
+|---|--:|---|
+| 0.2.0 | 617.5 | Kills instead of power losses |
+| 0.2.0, on the seeds of the last row | 465.7 | The same |
+| 25d7f816 | 504.5 | The standard load; gap at a pause: median 0.30 s, longest 2.62 s |
+| 7c7ed797 | 490.9 | Kills, a partition, and two coordinators at once |
+
+The last run's gap of 27 s first looked like a regression of the failover. It was the driver: each machine killed "the run's coordinator" according
+to its own poll, and one polled after the failover, so two of four voters were down for 20 s. The driver now selects its target 50 ticks earlier.
+
+With 8 workers per machine, 590cb471 took 97.8 and 90.2 s for 3,000 ticks with pauses, against 78.7 and 83.5 s with one (goal: 1.1 times).

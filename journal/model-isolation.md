@@ -68,7 +68,7 @@ processes, alternating. All digests were equal.
 
 The second series misses the target of 10%: by the medians, a jar takes 19% more CPU and 55% more time. Each call wakes two
 threads, which wait for a CPU on an overloaded machine, and these threads were not pinned.
-On [32 machines](main-job.md) a tick takes 26% longer. The next step is to send a tick, its early work and its verification as one call.
+On [32 machines](main-job.md#020-other-workloads) a tick takes 26% longer. The next step is to send a tick, its early work and its verification as one call.
 
 ### What failed
 
