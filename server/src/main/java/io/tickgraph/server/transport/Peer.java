@@ -83,8 +83,13 @@ final class Peer implements Pacer.Link {
     boolean hasCapacity(Priority priority) {
         long queuedBytes = queue.getQueuedBytes(priority);
         long limitBytes = priority == Priority.BULK ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES;
-        return queuedBytes < MAX_STALLED_BYTES
-                || (queuedBytes < limitBytes && (isWritable() || System.nanoTime() - progressNanos < STALL_NANOS));
+        return queuedBytes < MAX_STALLED_BYTES || (queuedBytes < limitBytes && computeStallNanos() < STALL_NANOS);
+    }
+
+    /** Messages that wait for the pacer's window do not indicate a stall, but a missing acknowledgement does. */
+    private long computeStallNanos() {
+        long nowNanos = System.nanoTime();
+        return isWritable() ? chunks.computeWaitNanos(nowNanos) : nowNanos - progressNanos;
     }
 
     void enqueueMessage(Priority priority, long runId, List<ByteBuffer> segments) {
