@@ -70,6 +70,10 @@ The second series misses the target of 10%: by the medians, a jar takes 19% more
 threads, which wait for a CPU on an overloaded machine, and these threads were not pinned.
 On [32 machines](main-job.md#020-other-workloads) a tick takes 26% longer. The next step is to send a tick, its early work and its verification as one call.
 
+Once a jar's `BlockProgram` received whole blocks and its package was inlined, the same workload was measured on two cores of an otherwise idle
+machine, for ticks 1,500 to 4,500. Built in, a tick took 7.5, 6.8, 6.3, 6.6, 7.2 and 6.5 ms; as a `sampled` jar, 7.5, 7.5, 7.1, 7.6, 7.5 and 6.9 ms. The median
+of the six ratios is 1.08, and their range 1.00 to 1.15. The calls were therefore not combined. It was not measured again on 32 machines.
+
 ### What failed
 
 The first report of a full heap had no frame of the model. The engine's handler built a message, ran out of memory itself and
