@@ -70,6 +70,11 @@ gave 73 to 123 (median 93). Disk bandwidth and garbage collection remain undivid
 A commit latency of 600 ms beside runs with many counters did not recur, so the commit path is unchanged. These runs made about 400
 ticks/s. With all processes on five cores, such neighbours halved the main run's rate in two trials and cost it 0 to 21% in two others.
 
+## On 32 machines
+
+With 7c7ed797, the main job kept 0.49, 0.53 and 0.62 of its rate beside all careless runs ([the figures](../docs/queue.md#measuring)). 0.2.0 had kept
+about 0.02 on other machines. That build also has the changes of admission, so the gain is not the pacer's alone. The remaining loss was not profiled.
+
 ## Limits
 
 - Runs with less than 1 MiB per worker and tick are never paced, and can queue that much.
