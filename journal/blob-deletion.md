@@ -35,3 +35,21 @@ because the worker does not know whether the seal was committed, and another run
 Each copy now records a claim: the run and epoch for which it was stored or confirmed. The commit log rejects the updates of an ended epoch, so an
 unreferenced copy with such a claim can go after the usual 45 s. A repair adds no claim. A client's claim, those of two runs, and one from before a restart
 merge into one that only the hour ends.
+
+## Blobs whose reference comes late
+
+A review found that an open claim protected nothing, and that a run's updates, unlike a client's commands, are not fenced against deletions.
+A snapshot is registered only after the commit of its tick, which a user's pause can delay indefinitely. `RunCleanupTest` reproduced two cases without any fault:
+
+- Another run with equal blobs is deleted during the pause. All three copies are deleted, since a reference was removed after their confirmation.
+- The pause lasts over an hour, and the snapshot is then registered without a copy.
+
+Both cost a recomputation, not a result.
+
+| Option | Result |
+|---|---|
+| Keep every copy while its claim is open | Not built. A claim outlives its reference, so thinned and evicted snapshots would stay for the whole epoch |
+| Keep a list of claims per copy, and let the leader track which run has added its reference | Not built. It solves neither the hour, nor a run that stores an equal blob twice |
+| The run's coordinator confirms its pending blobs again every 10 s | Chosen. It reuses the version rule, and sends nothing for a blob that is registered within 10 s |
+
+A holder that the leader reaches, but the run's coordinator does not for 45 s, can still lose its copy of a shared blob. That is an ordinary loss, which is repaired or recomputed.

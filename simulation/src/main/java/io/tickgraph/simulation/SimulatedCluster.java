@@ -12,6 +12,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,10 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
     final Set<Integer> selfAuditedShards = new TreeSet<>();
+
+    /** For each run, the tick of the latest request to store a shard's snapshot. */
+    final Map<Long, Integer> lastSnapshotTickByRun = new HashMap<>();
+
     int minRelayWorkerCount;
 
     int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
@@ -56,6 +61,9 @@ final class SimulatedCluster implements AutoCloseable {
             } else if (message instanceof Order.JobRequest request && request.job() instanceof Job.Replay) {
                 world.recordPath("observed: primary audits itself", request.shards());
                 selfAuditedShards.addAll(request.shards());
+            } else if (message instanceof Order.JobRequest request && request.job() instanceof Job.StoreSnapshot) {
+                lastSnapshotTickByRun.put(
+                        request.run().runId(), request.positionTicks().getFirst());
             } else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }

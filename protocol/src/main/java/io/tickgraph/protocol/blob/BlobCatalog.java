@@ -107,6 +107,19 @@ public final class BlobCatalog implements BlobLocations {
         replicator.startJob(group, _ -> true, /* isPaced= */ isSnapshot, claim, callback);
     }
 
+    @Override
+    public void renewClaim(List<BlobRef> blobs, BlobClaim claim) {
+        index.refreshLiveness();
+        for (BlobRef blob : blobs) {
+            var request =
+                    new BlobMessage.Retain(BlobMessage.Retain.NO_JOB_ID, blob, List.of(), /* isPaced= */ true, claim);
+            index.getCopies(blob).stream()
+                    .map(HeldCopy::holder)
+                    .filter(holder -> holder.isLive && holder.isWorker)
+                    .forEach(holder -> environment.send(holder.identity.address(), request));
+        }
+    }
+
     /**
      * Starts copying one blob to the workers that a later {@link #replicateBlobs} of its whole list would select.
      *

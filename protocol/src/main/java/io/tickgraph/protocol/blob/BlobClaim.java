@@ -1,13 +1,19 @@
 package io.tickgraph.protocol.blob;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.ClusterState;
 
 /**
  * Says who may still add a reference to a blob that was stored or confirmed for it: one epoch of a run, {@link #NONE} or
- * {@link #UNKNOWN}. An unreferenced copy is kept while its claim is open.
+ * {@link #UNKNOWN}. A claim stays open after its reference is added and removed, so it cannot protect a copy indefinitely:
+ * a run renews it for as long as it intends to add the reference.
  */
 public record BlobClaim(long runId, int epoch) {
+    /** Several of these fit in the shortest retention period of {@link BlobCollector}. */
+    public static final long RENEWAL_INTERVAL_NANOS = 10 * SECOND_NANOS;
+
     /** For a copy that was cached, or made to repair an existing reference. */
     public static final BlobClaim NONE = new BlobClaim(0, 0);
 

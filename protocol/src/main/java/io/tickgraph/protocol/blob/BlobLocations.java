@@ -27,4 +27,7 @@ public interface BlobLocations {
      * independent of those that hold the shards' replicas.
      */
     void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, BlobClaim claim, Consumer<Boolean> callback);
+
+    /** Asks the live workers that hold {@code blobs} to confirm them again, which restarts their retention periods. */
+    void renewClaim(List<BlobRef> blobs, BlobClaim claim);
 }

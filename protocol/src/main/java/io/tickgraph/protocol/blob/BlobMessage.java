@@ -45,7 +45,10 @@ public sealed interface BlobMessage extends Message {
      * @param isPaced whether the copy counts toward the checkpoint budget
      */
     record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced, BlobClaim claim)
-            implements BlobMessage {}
+            implements BlobMessage {
+        /** For a sender that ignores the answer. */
+        public static final long NO_JOB_ID = -1;
+    }
 
     /**
      * Node to catalog: answers {@link Retain}.

@@ -39,9 +39,8 @@ final class LogBlobs {
     static final long DISK_RESERVE_BYTES = 256L << 20;
 
     /** No replication job waits for these copies; the next poll finds them in the inventories. */
-    private static final long NO_JOB_ID = -1;
-
     private final RunServices services;
+
     private final Environment environment;
     private final BlobNode blobs;
     private final ThrottledLogger logger;
@@ -119,7 +118,8 @@ final class LogBlobs {
         } else if (hasQuorum && (targetAddresses.isEmpty() || elapsedNanos > ALL_COPIES_TIMEOUT_NANOS)) {
             callback.accept(Optional.of(blob));
         } else {
-            var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false, BlobClaim.UNKNOWN);
+            var request = new BlobMessage.Retain(
+                    BlobMessage.Retain.NO_JOB_ID, blob, sourceAddresses, false, BlobClaim.UNKNOWN);
             if (!sourceAddresses.isEmpty()) {
                 targetAddresses.forEach(address -> environment.send(address, request));
             }

@@ -20,6 +20,8 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Turns committed output rows and states into replicated blobs, and ends the run when nothing is left to save. */
 public final class Archiver {
@@ -42,6 +44,7 @@ public final class Archiver {
     /** From the start of a {@link Job.StoreOutputs} until its parts are replicated. */
     private boolean isSealing;
 
+    private List<BlobRef> replicatingParts = List.of();
     private long sealUpdateSequence;
     private long lastSealNanos;
     private long sealedOutputBytes;
@@ -73,6 +76,7 @@ public final class Archiver {
         snapshotter =
                 new Snapshotter(environment, proposer, window, jobs, locations, schedule, this::hasRequiredCopies);
         lastSealNanos = environment.getNanos();
+        environment.schedule(BlobClaim.RENEWAL_INTERVAL_NANOS, () -> renewClaims(Set.of()));
     }
 
     /** Returns whether the barrier must wait for the captures of a snapshot, or for the unsealed rows to shrink. */
@@ -141,6 +145,15 @@ public final class Archiver {
         }
     }
 
+    /** Prevents the deletion of blobs whose registration is delayed, as by a pause of the run or by a slow disk. */
+    private void renewClaims(Set<BlobRef> previouslyPending) {
+        List<BlobRef> pending = Stream.concat(replicatingParts.stream(), snapshotter.listPendingBlobs().stream())
+                .toList();
+        locations.renewClaim(
+                pending.stream().filter(previouslyPending::contains).toList(), BlobClaim.createFor(jobs.getEpoch()));
+        environment.schedule(BlobClaim.RENEWAL_INTERVAL_NANOS, () -> renewClaims(Set.copyOf(pending)));
+    }
+
     /** A blob that can be recomputed must not hold up the run because a third machine has no room for it. */
     private boolean hasRequiredCopies(BlobRef blob) {
         return locations.getHolderNames(blob).stream()
@@ -180,12 +193,14 @@ public final class Archiver {
             List<BlobRef> blobs = parts.stream().map(Report.StoredBlob::blob).toList();
             List<String> tableNames =
                     parts.stream().map(Report.StoredBlob::tableName).toList();
+            replicatingParts = blobs;
             locations.replicateBlobs(
                     blobs,
                     /* isSnapshot= */ false,
                     BlobClaim.createFor(jobs.getEpoch()),
                     isReplicated -> {
                         isSealing = false;
+                        replicatingParts = List.of();
                         if (isReplicated || blobs.stream().allMatch(this::hasRequiredCopies)) {
                             sealedOutputBytes = outputBytes;
                             sealUpdateSequence = proposer.addChange(

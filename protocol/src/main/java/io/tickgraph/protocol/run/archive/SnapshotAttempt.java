@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Has every shard captured at one frontier, written to a blob and replicated. */
 final class SnapshotAttempt {
@@ -29,7 +31,7 @@ final class SnapshotAttempt {
     private final BitSet missedShards = new BitSet();
 
     private final long jobId;
-    private List<BlobRef> blobs = List.of();
+    private final SortedMap<Integer, BlobRef> blobsByShard = new TreeMap<>();
     private Phase phase = Phase.WRITING;
     private boolean wasInterrupted;
 
@@ -54,7 +56,7 @@ final class SnapshotAttempt {
         this.plan = plan;
         this.startNanos = startNanos;
         uncapturedShards.set(0, frontier.shards().size());
-        jobId = jobs.startJob(new Job.StoreSnapshot(), frontier, this::recordResult, this::replicateBlobs);
+        jobId = jobs.startJob(new Job.StoreSnapshot(), frontier, this::recordResult, _ -> replicateBlobs());
     }
 
     int getTick() {
@@ -83,6 +85,11 @@ final class SnapshotAttempt {
         return wasInterrupted;
     }
 
+    /** Returns the blobs that have been stored so far, in the order of their shards. */
+    List<BlobRef> listBlobs() {
+        return List.copyOf(blobsByShard.values());
+    }
+
     void cancelJob() {
         jobs.cancelJob(jobId);
     }
@@ -90,8 +97,8 @@ final class SnapshotAttempt {
     /** Requires {@link #hasEnded}. An under-replicated snapshot must not replace a backup. */
     Archive.Snapshot createSnapshot() {
         return plan.map(due -> new Archive.Snapshot(
-                        frontier, blobs, due.isBackup() && phase == Phase.REPLICATED, due.executionNanos()))
-                .orElseGet(() -> new Archive.Snapshot(frontier, blobs));
+                        frontier, listBlobs(), due.isBackup() && phase == Phase.REPLICATED, due.executionNanos()))
+                .orElseGet(() -> new Archive.Snapshot(frontier, listBlobs()));
     }
 
     /** Returns whether {@code result} has its shard's blob. The position proves that the blob has the frontier's state. */
@@ -103,14 +110,16 @@ final class SnapshotAttempt {
         uncapturedShards.clear(shard);
         missedShards.set(shard, !isCaptured);
         wasInterrupted |= !isCaptured;
+        if (isStored) {
+            blobsByShard.put(shard, result.blobs().getFirst().blob());
+        }
         return isStored;
     }
 
-    private void replicateBlobs(List<Report.JobResult> results) {
-        blobs = results.stream().map(result -> result.blobs().getFirst().blob()).toList();
+    private void replicateBlobs() {
         phase = Phase.REPLICATING;
         locations.replicateBlobs(
-                blobs,
+                listBlobs(),
                 /* isSnapshot= */ true,
                 BlobClaim.createFor(jobs.getEpoch()),
                 isReplicated -> phase = isReplicated ? Phase.REPLICATED : Phase.UNDER_REPLICATED);

@@ -104,6 +104,13 @@ final class Snapshotter {
                 && proposer.getRun().archive().findSnapshot(tick).isEmpty();
     }
 
+    /** Returns the stored blobs of the snapshots that are not registered yet. */
+    List<BlobRef> listPendingBlobs() {
+        return attempts.stream()
+                .flatMap(attempt -> attempt.listBlobs().stream())
+                .toList();
+    }
+
     /** Called before the next tick is released. */
     void handleCompletedTick() {
         int completedTick = window.getCompleted().tick();
