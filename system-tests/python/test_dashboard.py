@@ -189,6 +189,11 @@ def test_paused_coordinator_shows_a_banner_before_the_request_timeout(
     page.wait_for_text("connection-error", "^$")
 
 
+def test_summary_names_a_paused_coordinator(page: Page, local_cluster: LocalCluster) -> None:
+    with local_cluster.interrupt_processes(["coordinator-2"], signal.SIGSTOP):
+        page.wait_for_text("cluster-summary", "3 of 4 coordinators live · coordinator-2 unreachable")
+
+
 def test_another_coordinator_shows_the_time_lost_in_an_ended_run(
     blank_page: Page, local_cluster: LocalCluster, active_run: Run
 ) -> None:

@@ -2,9 +2,11 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.storage.BlobFiles;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,31 @@ class BackupTest {
                             .map(Archive.Snapshot::getTick)
                             .toList());
         }
+    }
+
+    @Test
+    void coordinatorsDeleteTheBackupsOfAFinishedRun() {
+        try (ScriptedRun run = createSlowRun(1)) {
+            run.runUntilTick(100);
+            assertNotEquals(0, countSnapshotCopiesOnCoordinators(run));
+            run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
+            run.finishRuns();
+
+            run.runFor(31 * 60 * SECOND_NANOS);
+
+            assertEquals(0, countSnapshotCopiesOnCoordinators(run));
+        }
+    }
+
+    private static long countSnapshotCopiesOnCoordinators(ScriptedRun run) {
+        List<String> paths = run.getRun(1).listBlobs().snapshots().stream()
+                .flatMap(List::stream)
+                .map(BlobFiles::getPath)
+                .toList();
+        return run.cluster.coordinators.stream()
+                .flatMap(coordinator -> coordinator.disk.listDirectory("blobs").stream())
+                .filter(name -> paths.contains("blobs/" + name))
+                .count();
     }
 
     private static ScriptedRun createSlowRun(int seed) {

@@ -51,15 +51,21 @@ class ArchiveTest extends SystemTestBase {
     @Test
     void recoversExportsAndForksFromAutomaticSnapshots() throws Exception {
         TestRun run = startAuditRun(1, 5);
+        // A log that still starts at tick 0 is a complete replica.
+        run.waitForLogTruncation();
         Polling.waitUntil(
                 "three automatic snapshots", () -> listSnapshotTicks(run).size() >= 3);
         cluster.killProcesses(cluster.listWorkers());
-        run.waitForPause("current replica");
-        // Migrations can give worker-5 a replica of every shard, so it keeps only its blobs.
+        int committedTick = run.waitForPause("current replica").committedTick();
         cluster.destroyProcesses(List.of("worker-1", "worker-2", "worker-3", "worker-4"));
-        Directories.deleteTree(run.getReplicaDirectory("worker-5"));
+        // Migrations can give worker-5 a replica of every shard. It keeps those of all other shards.
+        Files.deleteIfExists(run.getReplicaDirectory("worker-5").resolve("checkpoint-0"));
         cluster.startProcesses(List.of("worker-1", "worker-2", "worker-5"));
         run.waitForProgress();
+        assertTrue(
+                cluster.getClient().requestSnapshot(run.id(), committedTick).ready(),
+                "No recovery recomputed committedTick=" + committedTick);
+        assertTrue(run.getEvents("pause").stream().anyMatch(event -> event.fromTick() == committedTick));
         int snapshotTick = listSnapshotTicks(run).get(1);
         assertTrue(cluster.getClient().requestSnapshot(run.id(), snapshotTick).ready());
         int baseTick =

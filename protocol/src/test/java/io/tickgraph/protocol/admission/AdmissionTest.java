@@ -384,14 +384,7 @@ class AdmissionTest {
 
     @Test
     void dropsBackupOfACancelledRunForAWaitingRun() {
-        long cancelledId = submitRun("", Priority.NORMAL, 1, 1);
-        scheduleRuns();
-        for (int firstTick : new int[] {0, 4}) {
-            var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, firstTick + 3);
-            var blobs = List.of(new BlobRef(String.valueOf(firstTick).repeat(64), 450 * MIB));
-            var backup = new Archive.Snapshot(commit.frontier(), blobs, true, (1 + firstTick) * SECOND_NANOS);
-            fixture.updateRun(cancelledId, commit, new RunChange.AddSnapshot(backup));
-        }
+        long cancelledId = startRunWithTwoBackups(450 * MIB);
         otherDiskBytes += 900 * MIB;
         submitRun(1);
         scheduleRuns();
@@ -403,6 +396,36 @@ class AdmissionTest {
         fixture.updateRun(cancelledId, new RunChange.Retire());
         resolveOvercommitAfter(20);
         assertEquals(0, countSnapshots());
+    }
+
+    @Test
+    void dropsOnlyTheOlderBackupIfThatEndsTheDiskPressure() {
+        long cancelledId = startRunWithTwoBackups(50 * MIB);
+        fixture.applyCommand(new Command.CancelRun(cancelledId));
+        fixture.updateRun(cancelledId, new RunChange.Retire());
+        otherDiskBytes += 100 * MIB;
+        resolveOvercommitAfter(20);
+        assertEquals(2, countSnapshots(), "100 MiB are less than a fifth of the disk");
+
+        long liveId = submitRun(1);
+        scheduleRuns();
+        diskBytesByRun.put(liveId, 470 * MIB);
+        resolveOvercommitAfter(20);
+        assertEquals(1, countSnapshots(), "The older backup frees enough");
+        assertEquals(
+                7, fixture.getRun(cancelledId).archive().snapshots().getFirst().getTick());
+    }
+
+    private long startRunWithTwoBackups(long backupBytes) {
+        long runId = submitRun("", Priority.NORMAL, 1, 1);
+        scheduleRuns();
+        for (int firstTick : new int[] {0, 4}) {
+            var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, firstTick + 3);
+            var blobs = List.of(new BlobRef(String.valueOf(firstTick).repeat(64), backupBytes));
+            var backup = new Archive.Snapshot(commit.frontier(), blobs, true, (1 + firstTick) * SECOND_NANOS);
+            fixture.updateRun(runId, commit, new RunChange.AddSnapshot(backup));
+        }
+        return runId;
     }
 
     @Test
