@@ -1,5 +1,6 @@
 package io.tickgraph.systemtests;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -53,14 +54,20 @@ class ArchiveTest extends SystemTestBase {
         TestRun run = startAuditRun(1, 5);
         // A log that still starts at tick 0 is a complete replica.
         run.waitForLogTruncation();
-        Polling.waitUntil(
-                "three automatic snapshots", () -> listSnapshotTicks(run).size() >= 3);
+        int snapshotCount = Math.max(3, listSnapshotTicks(run).size() + 1);
+        Polling.waitUntil("automatic snapshots", () -> listSnapshotTicks(run).size() >= snapshotCount);
+        // A snapshot of the committed tick would be loaded without a recomputation.
+        run.waitForProgress();
         cluster.killProcesses(cluster.listWorkers());
-        int committedTick = run.waitForPause("current replica").committedTick();
-        cluster.destroyProcesses(List.of("worker-1", "worker-2", "worker-3", "worker-4"));
+        int committedTick = run.waitForState(RunState.PAUSED).committedTick();
+        for (String worker : List.of("worker-1", "worker-2", "worker-3", "worker-4")) {
+            cluster.deleteDisk(worker);
+        }
         // Migrations can give worker-5 a replica of every shard. It keeps those of all other shards.
         Files.deleteIfExists(run.getReplicaDirectory("worker-5").resolve("checkpoint-0"));
-        cluster.startProcesses(List.of("worker-1", "worker-2", "worker-5"));
+        cluster.startProcesses(List.of("worker-5"));
+        assertEquals(committedTick, run.waitForPause("current replica").committedTick());
+        cluster.startProcesses(List.of("worker-1", "worker-2"));
         run.waitForProgress();
         assertTrue(
                 cluster.getClient().requestSnapshot(run.id(), committedTick).ready(),
