@@ -99,10 +99,16 @@ class Page:
         return [entry["message"] for entry in self.browser.execute("getLog", {"type": "browser"})["value"]]
 
 
+@pytest.fixture(scope="session")
+def driver_path() -> str:
+    path = shutil.which("chromedriver")
+    if path is None:
+        pytest.skip("chromedriver is not on PATH; on Debian, install chromium and chromium-driver")
+    return path
+
+
 @pytest.fixture
-def blank_page() -> Iterator[Page]:
-    driver_path = shutil.which("chromedriver")
-    assert driver_path, "chromedriver is not on PATH"
+def blank_page(driver_path: str) -> Iterator[Page]:
     options = Options()
     for argument in CHROMIUM_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(argument)
