@@ -332,3 +332,33 @@ Since round 11 passed too, rounds 12 and 13 do not show that the timeout is gone
 A second review of the changed tests found three that had become weaker, and restored them: the [share of verifications](differential-tests.md) among the
 perturbations, stored deltas with frames of several windows, and the [dashboard's further kills](system-tests.md#the-dashboards-takeover-test). The simulation's count table,
 both variants of `ReplayAllTest`'s single difference and `BlockedTickTest`'s replacement for replayed runs are at least as strict as before.
+
+## With automatic snapshots and blob claims
+
+| Round | Build | Seed | Cores | Faults | Requests | Runs | Outcome |
+|---|---|--:|--:|--:|--:|--:|---|
+| 14 | 21bdb902 | 4817 | 6 | 182 | 37,997 | 28 | No violation |
+
+The check was unchanged. All 9,651 ticks and 69 files equal the build's reference engine, and all but those of `covid` were also compared with that of 0.2.0.
+The two jars still executed in turn, and the later one ended after about 400 of its 600 s.
+
+The check omits these promises of [guarantees.md](../docs/guarantees.md), besides those listed above: clock jumps, failed fsyncs, two outdated coordinators at once,
+the loss of every copy of a graph, the marking of suspect ticks, and jars that crash, loop or exceed their memory. Nor does it check when blobs are deleted.
+
+Reading found that a pause could cost an uncommitted snapshot [all of its copies](blob-deletion.md#blobs-whose-reference-comes-late). Round 14 includes the fix.
+
+| Changed test | Verdict |
+|---|---|
+| `ArchiveTest`'s recovery from automatic snapshots | The rewrite was weaker, since no shard kept a replica. It also could not pass: without any worker the reason is "Too few machines", and it killed dead processes. It now requires the pause and the recomputation, beside intact replicas |
+| `World.recordBlob` takes only intact content | Stricter: a damaged copy could pass for an intact one before |
+| `BackupTest` | Follows a changed rule, but no longer required that coordinators free a finished run's backups. Restored |
+| `AdmissionTest.dropsBackupOfACancelledRunForAWaitingRun` | Follows a changed rule, but no longer required that disk pressure drops only what is needed. Restored |
+| `RunProbe` ignores a user's `resume` events | As strict: there were none before, and they would excuse commits during a pause |
+| The dashboard's row for a failed coordinator | Removed with [its feature](time-lost.md#coordinators). The summary of a paused coordinator had lost its test too. Restored |
+| `FramesTest`, `RunReassignmentTest` | Stricter |
+
+The timeout that had prompted the rewrite of `ArchiveTest` was not reproduced. It was attributed to migrations, but there are two other candidates. The test killed the
+workers directly after a snapshot, whose tick was the committed one in one trial, and such a snapshot is loaded without a recomputation. Also, it awaited a `pause`
+event, which keeps only the first reason of a pause. The test now depends on none of the three.
+
+A blob that is damaged before its rename counts as verified. That is no defect: it equals damage directly after a verification, and every reader checks the hash again.
