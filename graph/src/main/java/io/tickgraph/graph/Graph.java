@@ -53,7 +53,27 @@ public final class Graph implements AutoCloseable {
 
     /** Like {@link #open}, but verifies and keeps a private copy, which no later change of the directory affects. */
     public static Graph load(Path directory) {
+        return copyFiles(directory, GraphDirectory.readManifest(directory));
+    }
+
+    /**
+     * Like {@link #load}, for the graph of a run, in any sharding.
+     *
+     * @param expectedOrigin tells the user of another graph how to create the right one
+     */
+    public static Graph loadWithContent(Path directory, String expectedContentHash, GraphOrigin expectedOrigin) {
         GraphManifest manifest = GraphDirectory.readManifest(directory);
+        checkInput(
+                manifest.contentHash().equals(expectedContentHash),
+                "%s is not the run's graph: it has content_hash %s, expected %s. The origin of the run's graph: %s",
+                directory,
+                manifest.contentHash(),
+                expectedContentHash,
+                expectedOrigin.formatText());
+        return copyFiles(directory, manifest);
+    }
+
+    private static Graph copyFiles(Path directory, GraphManifest manifest) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         checkInput(

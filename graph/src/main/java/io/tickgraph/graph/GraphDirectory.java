@@ -7,11 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** The files of a graph directory: a manifest, one file per shard and, for text ids, the id files. */
+/** The files of a graph directory: a manifest, the origin, one file per shard and, for text ids, the id files. */
 public final class GraphDirectory {
     static final String MANIFEST_FILE_NAME = "graph.json";
+
+    /** A separate file, because earlier releases refuse a {@code graph.json} with an unknown key. */
+    static final String ORIGIN_FILE_NAME = "origin.json";
 
     static final int MAX_MANIFEST_BYTES = 64 << 20;
 
@@ -33,9 +37,15 @@ public final class GraphDirectory {
                 "%s is not a graph: %s does not exist. Create a graph with 'graph generate' or 'graph import'.",
                 directory,
                 path);
+        GraphManifest manifest = parseFile(path, GraphManifest::parseJson);
+        Path originPath = directory.resolve(ORIGIN_FILE_NAME);
+        return Files.exists(originPath) ? manifest.withOrigin(parseFile(originPath, GraphOrigin::parseJson)) : manifest;
+    }
+
+    private static <T> T parseFile(Path path, Function<String, T> parser) {
         try {
             InputChecks.checkRange("the file size", Files.size(path), 1, MAX_MANIFEST_BYTES);
-            return GraphManifest.parseJson(Files.readString(path));
+            return parser.apply(Files.readString(path));
         } catch (IOException exception) {
             throw new InvalidInputException("Cannot read " + path + ": " + exception, exception);
         } catch (InvalidInputException exception) {

@@ -29,12 +29,14 @@ public record GraphManifest(
         long maxDegree,
         GraphSchema schema,
         List<ShardStatistics> shards,
-        TextIdManifest textIds) {
+        TextIdManifest textIds,
+        GraphOrigin origin) {
     /** The version of a graph with integer ids, whose manifest has no {@code text_ids}. */
     public static final int FORMAT_VERSION = 1;
 
     private static final int TEXT_ID_FORMAT_VERSION = 2;
     private static final String TEXT_IDS_KEY = "text_ids";
+    private static final String ORIGIN_KEY = "origin";
 
     public static final int MAX_SHARD_COUNT = 4096;
 
@@ -80,7 +82,24 @@ public record GraphManifest(
                 shards.stream().mapToLong(ShardStatistics::maxDegree).max().orElseThrow(),
                 schema,
                 shards,
-                textIds);
+                textIds,
+                GraphOrigin.UNKNOWN);
+    }
+
+    public GraphManifest withOrigin(GraphOrigin value) {
+        return new GraphManifest(
+                formatVersion,
+                graphId,
+                contentHash,
+                vertexCount,
+                edgeCount,
+                shardCount,
+                cutFraction,
+                maxDegree,
+                schema,
+                shards,
+                textIds,
+                value);
     }
 
     /** Parses and validates a manifest; throws {@link io.tickgraph.api.InvalidInputException} if it is malformed. */
@@ -94,23 +113,31 @@ public record GraphManifest(
                 version.intValue(),
                 FORMAT_VERSION,
                 TEXT_ID_FORMAT_VERSION);
-        // Inserting the default as text keeps the line numbers in error messages.
-        String completeJson = tree.has(TEXT_IDS_KEY)
-                ? json
-                : json.replaceFirst(
-                        "\\{", "{\"" + TEXT_IDS_KEY + "\":" + GraphJson.formatCompact(TextIdManifest.NONE) + ",");
+        String completeJson = insertDefault(json, tree, TEXT_IDS_KEY, TextIdManifest.NONE);
+        completeJson = insertDefault(completeJson, tree, ORIGIN_KEY, GraphOrigin.UNKNOWN);
         GraphManifest manifest = GraphJson.parseJson(completeJson, GraphManifest.class, "graph manifest");
         checkInput(
-                manifest.equals(assembleFromFiles(manifest.schema, manifest.shards, manifest.textIds)),
+                manifest.equals(assembleFromFiles(manifest.schema, manifest.shards, manifest.textIds)
+                        .withOrigin(manifest.origin)),
                 "Invalid graph manifest: graph_id or the totals do not match the schema and the shard entries. "
                         + "Restore the file, or generate or import the graph again.");
         return manifest;
+    }
+
+    /** Inserting the default as text keeps the line numbers in error messages. */
+    private static String insertDefault(String json, JsonNode tree, String key, Record value) {
+        return tree.has(key)
+                ? json
+                : json.replaceFirst("\\{", "{\"" + key + "\":" + GraphJson.formatCompact(value) + ",");
     }
 
     public String toJson() {
         ObjectNode tree = GraphJson.toTree(this);
         if (!hasTextIds()) {
             tree.remove(TEXT_IDS_KEY);
+        }
+        if (origin.equals(GraphOrigin.UNKNOWN)) {
+            tree.remove(ORIGIN_KEY);
         }
         return tree.toPrettyString() + "\n";
     }

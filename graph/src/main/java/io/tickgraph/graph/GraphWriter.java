@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 public final class GraphWriter {
     private static final String LOCK_FILE_NAME = ".lock";
     private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final Pattern GRAPH_FILE_NAME = Pattern.compile("(graph\\.json|(shard|ids)-\\d{4}\\.bin)(\\.tmp)?");
+    private static final Pattern GRAPH_FILE_NAME =
+            Pattern.compile("((graph|origin)\\.json|(shard|ids)-\\d{4}\\.bin)(\\.tmp)?");
 
     /** Produces shard files, usually with a {@link ShardWriter}. Called concurrently for different shards. */
     @FunctionalInterface
@@ -43,7 +44,7 @@ public final class GraphWriter {
 
     /** The text ids of a graph to write; {@code fileCount} is 0 for integer ids. */
     public record TextIds(int fileCount, Map<String, Long> reassignedNumbers, IdFileSource source) {
-        static final TextIds NONE = new TextIds(0, Map.of(), (index, _) -> {
+        public static final TextIds NONE = new TextIds(0, Map.of(), (index, _) -> {
             throw new IndexOutOfBoundsException(index);
         });
     }
@@ -66,13 +67,11 @@ public final class GraphWriter {
             return;
         }
         checkInput(Files.isDirectory(directory), "Cannot write a graph to %s: it is not a directory", directory);
-        // Otherwise graph.json is an unrelated file with the same name.
+        // Otherwise graph.json or origin.json is an unrelated file with the same name.
         boolean isGraph = Files.exists(GraphDirectory.getShardPath(directory, 0))
                 || findManifest(directory).isPresent();
         for (String name : listFileNames(directory)) {
-            boolean isGraphFile = name.equals(GraphDirectory.MANIFEST_FILE_NAME)
-                    ? isGraph
-                    : GRAPH_FILE_NAME.matcher(name).matches();
+            boolean isGraphFile = GRAPH_FILE_NAME.matcher(name).matches() && (isGraph || !name.endsWith(".json"));
             checkInput(
                     isGraphFile || name.startsWith("."),
                     "Cannot write a graph to %s: it contains the unrelated file %s. Choose a new or empty directory.",
@@ -85,12 +84,18 @@ public final class GraphWriter {
     public static GraphManifest writeGraph(
             Path directory, GraphSchema schema, int shardCount, int threadCount, ShardSource source)
             throws IOException {
-        return writeGraph(directory, schema, shardCount, threadCount, source, TextIds.NONE);
+        return writeGraph(directory, schema, shardCount, threadCount, source, TextIds.NONE, GraphOrigin.UNKNOWN);
     }
 
     /** Writes all shards and id files on {@code threadCount} threads, then the manifest. */
     public static GraphManifest writeGraph(
-            Path directory, GraphSchema schema, int shardCount, int threadCount, ShardSource source, TextIds textIds)
+            Path directory,
+            GraphSchema schema,
+            int shardCount,
+            int threadCount,
+            ShardSource source,
+            TextIds textIds,
+            GraphOrigin origin)
             throws IOException {
         return replaceGraph(directory, () -> {
             List<ShardStatistics> shards = ShardTasks.mapShards(
@@ -105,13 +110,14 @@ public final class GraphWriter {
                             GraphDirectory.getIdFilePath(directory, index),
                             output -> textIds.source().writeIdFile(index, output)));
             return GraphManifest.assembleFromFiles(
-                    schema, shards, new TextIdManifest(idFiles, textIds.reassignedNumbers()));
+                            schema, shards, new TextIdManifest(idFiles, textIds.reassignedNumbers()))
+                    .withOrigin(origin);
         });
     }
 
-    /** Writes a graph without its shard files, unless {@code directory} already has {@code manifest}. */
+    /** Writes a graph without its shard files, unless {@code directory} already has that graph, of any origin. */
     public static void writeManifest(Path directory, GraphManifest manifest) throws IOException {
-        if (!findManifest(directory).equals(Optional.of(manifest))) {
+        if (!findManifest(directory).map(GraphManifest::graphId).equals(Optional.of(manifest.graphId()))) {
             replaceGraph(directory, () -> manifest);
         }
     }
@@ -149,9 +155,9 @@ public final class GraphWriter {
         }
     }
 
-    /** Renames the manifest last. After a crash between the renames, readers detect the mismatch by SHA-256. */
+    /** Renames the manifest after the files that it lists. After a crash between the renames, readers detect the mismatch by SHA-256. */
     private static void publishFiles(Path directory, GraphManifest manifest) throws IOException {
-        byte[] json = manifest.toJson().getBytes(StandardCharsets.UTF_8);
+        byte[] json = manifest.withOrigin(GraphOrigin.UNKNOWN).toJson().getBytes(StandardCharsets.UTF_8);
         checkInput(
                 json.length <= GraphDirectory.MAX_MANIFEST_BYTES,
                 "The graph manifest has %d bytes, but the limit is %d. Omit text attributes with many distinct values.",
@@ -166,6 +172,17 @@ public final class GraphWriter {
         Files.write(
                 directory.resolve(GraphDirectory.MANIFEST_FILE_NAME + TEMPORARY_SUFFIX), json, CREATE_NEW, WRITE, SYNC);
         publishedNames.add(GraphDirectory.MANIFEST_FILE_NAME);
+        Path originPath = directory.resolve(GraphDirectory.ORIGIN_FILE_NAME);
+        if (!manifest.origin().equals(GraphOrigin.UNKNOWN)) {
+            Files.writeString(
+                    Path.of(originPath + TEMPORARY_SUFFIX),
+                    GraphJson.formatIndented(manifest.origin()) + "\n",
+                    CREATE_NEW,
+                    WRITE,
+                    SYNC);
+            publishedNames.add(GraphDirectory.ORIGIN_FILE_NAME);
+        }
+        Files.deleteIfExists(originPath); // After a crash, a graph may lack its origin, but never has another graph's.
         for (String name : publishedNames) {
             Files.move(directory.resolve(name + TEMPORARY_SUFFIX), directory.resolve(name), ATOMIC_MOVE);
         }

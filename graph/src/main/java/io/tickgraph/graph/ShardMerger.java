@@ -36,7 +36,7 @@ public final class ShardMerger {
                                         * graph.schema().vertexAttributes().size());
     }
 
-    /** Returns the manifest of the copy, which has the same content hash. */
+    /** Returns the manifest of the copy, which has the same content hash and origin. */
     public static GraphManifest writeMergedGraph(Graph graph, Path directory) throws IOException {
         var merger = new ShardMerger(graph);
         TextIdManifest idManifest = graph.getManifest().textIds();
@@ -45,7 +45,13 @@ public final class ShardMerger {
                 idManifest.reassignedNumbers(),
                 (index, output) -> graph.getIdDictionary().getFile(index).copyTo(output));
         GraphManifest merged = GraphWriter.writeGraph(
-                directory, merger.schema, 1, 1, (_, output) -> merger.writeShard(output), textIds);
+                directory,
+                merger.schema,
+                1,
+                1,
+                (_, output) -> merger.writeShard(output),
+                textIds,
+                graph.getManifest().origin());
         if (!merged.contentHash().equals(graph.getManifest().contentHash())) {
             throw new IllegalStateException("The merged graph has contentHash=" + merged.contentHash() + ", expected "
                     + graph.getManifest().contentHash());

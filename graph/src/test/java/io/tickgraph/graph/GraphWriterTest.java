@@ -43,7 +43,7 @@ class GraphWriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"edges.csv", "graph.json"})
+    @ValueSource(strings = {"edges.csv", "graph.json", "origin.json"})
     void refusesDirectoryWithUnrelatedFile(String fileName) throws IOException {
         Path file = Files.writeString(directory.resolve(fileName), "user data");
         assertRejected("unrelated file " + fileName, () -> writeGraph(2));

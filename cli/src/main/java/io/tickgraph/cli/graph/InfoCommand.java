@@ -67,6 +67,8 @@ public final class InfoCommand implements Runnable {
         properties.put("edge_attributes", describeAttributes(manifest.schema().edgeAttributes()));
         properties.put("graph_id", manifest.graphId());
         properties.put("content_hash", manifest.contentHash());
+        properties.put(
+                "origin", printsJson ? manifest.origin() : manifest.origin().formatText());
         return properties;
     }
 

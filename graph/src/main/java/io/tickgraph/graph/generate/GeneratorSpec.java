@@ -5,7 +5,11 @@ import static io.tickgraph.graph.InputChecks.checkRange;
 
 import io.tickgraph.graph.GraphJson;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphOrigin;
 import io.tickgraph.graph.GraphShard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 
 /**
  * The parameters that determine every byte of a generated graph. Error messages use the command-line option names.
@@ -69,6 +73,26 @@ public record GeneratorSpec(
 
     public String toJson() {
         return GraphJson.formatCompact(this);
+    }
+
+    /** Lists numeric options even at their defaults, which a later release may change. */
+    GraphOrigin describeOrigin() {
+        var options = new ArrayList<>(List.of(
+                "--people=" + vertexCount,
+                "--mean-degree=" + meanDegree,
+                "--cut-fraction=" + cutFraction,
+                "--profile=" + profile.name().toLowerCase(Locale.ROOT),
+                "--shards=" + shardCount,
+                "--seed=" + seed,
+                "--hub-degree=" + hubDegree,
+                "--large-shard-factor=" + largeShardFactor));
+        if (adjacentOnly) {
+            options.add("--adjacent-only");
+        }
+        if (weighted) {
+            options.add("--weighted");
+        }
+        return new GraphOrigin("generate", options, List.of());
     }
 
     private static void checkInterval(String name, double value, int minimum, int maximum) {

@@ -104,7 +104,7 @@ public final class GraphGenerator {
 
     /** Builds the manifest from the results of {@link #writeShard}, in shard order. */
     public GraphManifest assembleManifest(List<ShardStatistics> shards) {
-        return GraphManifest.assembleFromShards(schema, shards);
+        return GraphManifest.assembleFromShards(schema, shards).withOrigin(spec.describeOrigin());
     }
 
     public GraphManifest writeGraph(Path directory) throws IOException {
@@ -120,7 +120,7 @@ public final class GraphGenerator {
         checkHeapBytes(getUsableHeapBytes());
         var freeMebibytes = new Semaphore((int) (getUsableHeapBytes() / MEBIBYTE), true);
         int threadCount = Runtime.getRuntime().availableProcessors();
-        return GraphWriter.writeGraph(directory, schema, spec.shardCount(), threadCount, (shard, output) -> {
+        GraphWriter.ShardSource source = (shard, output) -> {
             int shardMebibytes = (int) Math.ceilDiv(estimateHeapBytes(shard), MEBIBYTE);
             freeMebibytes.acquireUninterruptibly(shardMebibytes);
             try {
@@ -130,7 +130,15 @@ public final class GraphGenerator {
             } finally {
                 freeMebibytes.release(shardMebibytes);
             }
-        });
+        };
+        return GraphWriter.writeGraph(
+                directory,
+                schema,
+                spec.shardCount(),
+                threadCount,
+                source,
+                GraphWriter.TextIds.NONE,
+                spec.describeOrigin());
     }
 
     private long countCutAndHubEdges(int shard) {

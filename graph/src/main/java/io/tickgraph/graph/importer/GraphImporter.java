@@ -3,6 +3,7 @@ package io.tickgraph.graph.importer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphOrigin;
 import io.tickgraph.graph.GraphWriter;
 import io.tickgraph.graph.InputChecks;
 import io.tickgraph.graph.partition.Partitioner;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 
 /**
  * Converts a user's files into a graph directory. The heap holds data per vertex; edges, attribute values and text ids stay in
- * temporary files. The result depends on neither the order of the rows nor the number of threads.
+ * temporary files. The graph id depends on neither the order of the rows nor the number of threads.
  */
 public final class GraphImporter {
     static final int HEAP_BYTES_PER_VERTEX = 48;
@@ -102,6 +103,7 @@ public final class GraphImporter {
         }
         var parser = new InputParser(context, edgeFiles, format);
         ParsedGraph graph = parser.parseGraph();
+        GraphOrigin origin = parser.describeOrigin();
         long edgeCount = graph.edges().countRecords();
         int shardCount = Objects.requireNonNullElse(
                 context.options().shardCount, deriveShardCount(graph.ids().length, edgeCount));
@@ -118,7 +120,8 @@ public final class GraphImporter {
                 .writeGraph(
                         context.options().outputDirectory,
                         context.idSpellings().getTexts(),
-                        scheme.reassignedNumbers());
+                        scheme.reassignedNumbers(),
+                        origin);
         return ImportReport.createReport(format, manifest, graph, shardByVertex, context.notes());
     }
 

@@ -2,6 +2,7 @@ package io.tickgraph.graph.importer;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
+import io.tickgraph.graph.GraphOrigin;
 import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.table.InputFiles;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class InputParser {
     private final ImportContext context;
     private final ImportOptions options;
     private final List<Path> edgeFiles;
+    private final List<Path> peopleFiles;
     private final ImportFormat format;
     private final @Nullable PeopleReader peopleReader;
 
@@ -25,16 +27,22 @@ final class InputParser {
         this.edgeFiles = edgeFiles;
         this.format = format;
         options = context.options();
-        List<Path> peopleFiles = InputFiles.findParts(options.peoplePaths);
-        if (peopleFiles.isEmpty() && format == ImportFormat.GRAPHALYTICS) {
+        List<Path> givenPeopleFiles = InputFiles.findParts(options.peoplePaths);
+        if (givenPeopleFiles.isEmpty() && format == ImportFormat.GRAPHALYTICS) {
             peopleFiles = GraphalyticsFiles.findVertexFile(edgeFiles.getFirst()).stream()
                     .toList();
             if (peopleFiles.isEmpty()) {
                 context.notes().add("Found no .v file, so vertices without edges are absent. Give one with --people.");
             }
+        } else {
+            peopleFiles = givenPeopleFiles;
         }
         peopleReader = peopleFiles.isEmpty() ? null : new PeopleReader(peopleFiles, format, context);
         checkOptions();
+    }
+
+    GraphOrigin describeOrigin() throws IOException {
+        return ImportOrigin.describeImport(options, format, edgeFiles, peopleFiles);
     }
 
     /** Rejects options that would have no effect. */

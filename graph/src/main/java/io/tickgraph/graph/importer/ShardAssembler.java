@@ -3,6 +3,7 @@ package io.tickgraph.graph.importer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphOrigin;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.GraphWriter;
 import io.tickgraph.graph.ShardWriter;
@@ -52,7 +53,8 @@ final class ShardAssembler {
     }
 
     /** Consumes the records of the parsed graph. Writes as many files at once as the heap holds. */
-    GraphManifest writeGraph(Path outputDirectory, IdTextStore idTexts, Map<String, Long> reassignedNumbers)
+    GraphManifest writeGraph(
+            Path outputDirectory, IdTextStore idTexts, Map<String, Long> reassignedNumbers, GraphOrigin origin)
             throws IOException {
         graph.people().removeSegments(this::distributePeople);
         graph.edges().removeSegments(this::distributeEdges);
@@ -77,7 +79,8 @@ final class ShardAssembler {
                 new GraphWriter.TextIds(
                         idFileCount,
                         reassignedNumbers,
-                        (index, output) -> idTexts.writeFile(index, idFileCount, output)));
+                        (index, output) -> idTexts.writeFile(index, idFileCount, output)),
+                origin);
     }
 
     private long estimateHeapBytes(int shard) {

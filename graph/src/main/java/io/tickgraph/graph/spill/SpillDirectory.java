@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.file.PathUtils;
 
 /** A directory of temporary files, deleted on close and on an orderly shutdown of the JVM. */
 public final class SpillDirectory implements Closeable {
@@ -14,7 +15,11 @@ public final class SpillDirectory implements Closeable {
     private final Thread shutdownHook = new Thread(this::deleteOnShutdown);
 
     public SpillDirectory(Path parent) throws IOException {
-        directory = Files.createTempDirectory(Files.createDirectories(parent), ".tickgraph-import-");
+        this(parent, ".tickgraph-import-");
+    }
+
+    public SpillDirectory(Path parent, String namePrefix) throws IOException {
+        directory = Files.createTempDirectory(Files.createDirectories(parent), namePrefix);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -46,12 +51,6 @@ public final class SpillDirectory implements Closeable {
             return;
         }
         // After the rename, threads that are still running cannot create further files.
-        Path renamed = Files.move(directory, Path.of(directory + ".deleted"));
-        try (var files = Files.newDirectoryStream(renamed)) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        }
-        Files.delete(renamed);
+        PathUtils.deleteDirectory(Files.move(directory, Path.of(directory + ".deleted")));
     }
 }

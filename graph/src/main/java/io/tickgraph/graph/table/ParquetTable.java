@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -110,27 +112,62 @@ public final class ParquetTable implements Table {
         };
     }
 
+    /** Returns the column names and then each row, with its whitespace and with null for a missing value. */
+    public Stream<List<String>> streamExactRows() {
+        return LongStream.range(-1, Math.ceilDiv(rowCount, BATCH_ROW_COUNT))
+                .mapToObj(batch -> batch < 0 ? List.of(columnNames) : readExactRows(batch * BATCH_ROW_COUNT))
+                .flatMap(List::stream);
+    }
+
+    private List<List<String>> readExactRows(long firstRowIndex) {
+        var rows = new ArrayList<List<String>>();
+        try (DuckDBConnection database = openConnection()) {
+            queryBatch(database, firstRowIndex, (result, _) -> {
+                var fields = new ArrayList<String>(columnNames.size());
+                for (int position = 1; position <= columnNames.size(); position++) {
+                    fields.add(result.getString(position));
+                }
+                rows.add(fields);
+            });
+        } catch (SQLException exception) {
+            throw createError(exception);
+        }
+        return rows;
+    }
+
     private void readRows(DuckDBConnection database, long firstRowIndex, Consumer<Row> consumer) {
+        String positionPrefix = file + ", row ";
+        queryBatch(database, firstRowIndex, (result, rowNumber) -> {
+            String[] fields = new String[columnNames.size()];
+            for (int column = 0; column < fields.length; column++) {
+                fields[column] = readField(result, column).strip();
+            }
+            consumer.accept(new Row(positionPrefix, rowNumber, fields));
+        });
+    }
+
+    private interface RowHandler {
+        /** Reads the current row of {@code result}. {@code rowNumber} counts from 1. */
+        void handleRow(ResultSet result, long rowNumber) throws SQLException;
+    }
+
+    private void queryBatch(DuckDBConnection database, long firstRowIndex, RowHandler handler) {
         String query = "SELECT " + String.join(", ", selectExpressions) + " FROM %s WHERE file_row_number >= "
                 + firstRowIndex + " AND file_row_number < " + (firstRowIndex + BATCH_ROW_COUNT);
-        String positionPrefix = file + ", row ";
         long rowNumber = firstRowIndex;
         try (Connection connection = database.duplicate();
                 PreparedStatement statement = prepareQuery(connection, query);
                 ResultSet result = statement.executeQuery()) {
             while (result.next()) {
-                String[] fields = new String[columnNames.size()];
-                for (int column = 0; column < fields.length; column++) {
-                    fields[column] = readField(result, column).strip();
-                }
-                consumer.accept(new Row(positionPrefix, ++rowNumber, fields));
+                handler.handleRow(result, ++rowNumber);
             }
         } catch (SQLException exception) {
             throw createError(exception);
         }
         if (rowNumber != Math.min(rowCount, firstRowIndex + BATCH_ROW_COUNT)) {
-            throw new InvalidInputException(positionPrefix + rowNumber + ": the rows do not match the file's row count "
-                    + rowCount + ". The file is corrupt, or has a column with the reserved name file_row_number.");
+            throw new InvalidInputException(
+                    file + ", row " + rowNumber + ": the rows do not match the file's row count " + rowCount
+                            + ". The file is corrupt, or has a column with the reserved name file_row_number.");
         }
     }
 

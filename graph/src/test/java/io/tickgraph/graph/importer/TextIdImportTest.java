@@ -129,7 +129,7 @@ final class TextIdImportTest extends ImportFixture {
 
         writeFile("edges.csv", "source,target\n" + String.join("", rows.reversed()));
         writeFile("people.csv", "id,age\n" + LOWER_COLLIDING_ID + ",4\n" + HIGHER_COLLIDING_ID + ",3\nb,2\na,1\n");
-        assertEquals(manifest, runImport(options).manifest());
+        assertEquals(manifest, runImport(options).manifest().withOrigin(manifest.origin()));
     }
 
     @Test
