@@ -67,5 +67,30 @@
         <filtering>true</filtering>
       </resource>
     </resources>
+    <plugins>
+      <!-- Writes the build_commit of run.json. The file is empty without Git or outside a checkout. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <exec executable="git" dir="${project.basedir}/.." failifexecutionfails="false"
+                      outputproperty="commit" errorproperty="git.errors">
+                  <arg line="--git-dir=.git describe --always --dirty --abbrev=40 --exclude=*"/>
+                </exec>
+                <property name="commit" value=""/>
+                <echo file="${project.build.outputDirectory}/io/tickgraph/engine/results/commit.txt" message="${commit}"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -80,6 +80,9 @@ def test_results_equal_the_reference(
     )
     pd.testing.assert_frame_equal(run.read_table("rt"), read_result_file(tmp_path / "manifest.json", "rt.csv"))
     pd.testing.assert_frame_equal(run.read_state(30), pd.read_csv(tmp_path / "state-30.csv"))
+    run.download_results(tmp_path / "downloaded")
+    assert (tmp_path / "downloaded/manifest.json").read_bytes() == (tmp_path / "manifest.json").read_bytes()
+    run_tickgraph("verify", tmp_path / "downloaded", "--graph", graph_directory)
     with pytest.raises(InvalidInputError, match=r"no table 'transition'.*'transitions'"):
         run.read_table("transition")
 

@@ -176,7 +176,7 @@ class Run:
         file_format: FileFormat | None = None,
         shows_progress: bool = True,
     ) -> None:
-        """Writes ticks.csv, manifest.json and the model's output tables, as 'tickgraph results' does."""
+        """Writes the files of 'tickgraph results', which 'tickgraph verify' can check without the cluster."""
         self._run_command(
             "results",
             f"--output={resolve_path(output_directory)}",

@@ -35,6 +35,7 @@ class CorrectedRulesTest extends SystemTestBase {
             Path results = createPath("results");
             cluster.runCommand("results", runId, "--output", results);
             assertSameTables(fixture.resolve("results-" + runId), results);
+            assertRefused(2, "(?s)Each file has the SHA-256", "verify", results, "--graph", fixture.resolve("graph"));
         }
     }
 

@@ -131,13 +131,18 @@ abstract class SystemTestBase {
         return run;
     }
 
-    /** Starts a cluster on the data directories in {@code archive}, and returns the directory of its content. */
-    final Path startFixture(Path archive) throws Exception {
-        List<String> processNames = List.of("coordinator-1", "worker-1");
+    final Path extractFixture(Path archive) throws IOException {
         Path fixture = createPath("fixture");
         try (FileSystem zip = FileSystems.newFileSystem(archive)) {
             Directories.copyTree(zip.getPath("/fixture"), fixture);
         }
+        return fixture;
+    }
+
+    /** Starts a cluster on the data directories in {@code archive}, and returns the directory of its content. */
+    final Path startFixture(Path archive) throws Exception {
+        List<String> processNames = List.of("coordinator-1", "worker-1");
+        Path fixture = extractFixture(archive);
         cluster.createCluster(1, 1);
         cluster.destroyProcesses(processNames);
         cluster.setClusterId(Files.readString(fixture.resolve("cluster-id")));

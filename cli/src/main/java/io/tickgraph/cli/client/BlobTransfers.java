@@ -71,7 +71,11 @@ final class BlobTransfers {
     }
 
     byte[] downloadBytes(BlobRef blob) throws IOException {
-        return session.executeCall(endpoint -> endpoint.sendRequest("GET", getDownloadPath(blob)));
+        return session.executeCall(endpoint -> {
+            byte[] content = endpoint.sendRequest("GET", getDownloadPath(blob));
+            checkHash(DigestUtils.sha256Hex(content), blob);
+            return content;
+        });
     }
 
     void downloadAll(List<BlobRef> blobs, Path directory, TransferListener listener) throws IOException {
@@ -85,11 +89,14 @@ final class BlobTransfers {
 
     private static Path verifyContent(Path file, BlobRef blob) throws IOException {
         try (InputStream content = Files.newInputStream(file)) {
-            String actualHash = DigestUtils.sha256Hex(content);
-            if (!actualHash.equals(blob.sha256())) {
-                throw new Endpoint.RetryableException("received sha256=" + actualHash + ", expected " + blob.sha256());
-            }
+            checkHash(DigestUtils.sha256Hex(content), blob);
             return file;
+        }
+    }
+
+    private static void checkHash(String actualHash, BlobRef blob) throws IOException {
+        if (!actualHash.equals(blob.sha256())) {
+            throw new Endpoint.RetryableException("received sha256=" + actualHash + ", expected " + blob.sha256());
         }
     }
 

@@ -2,7 +2,6 @@ package io.tickgraph.cli.client;
 
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.OutputTables;
@@ -10,6 +9,7 @@ import io.tickgraph.engine.results.ProgressListener;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TableWriter;
@@ -56,7 +56,7 @@ public final class RunResults {
     private final GraphManifest graph;
     private final NavigableMap<Integer, RunInputs.Segment> segmentsByFirstTick = new TreeMap<>();
     private final NavigableMap<Integer, ResultSchema> schemasByFirstTick = new TreeMap<>();
-    private final Provenance provenance;
+    private final NavigableMap<Integer, Scenario> scenariosByFirstTick = new TreeMap<>();
     private @Nullable String selectedTable;
     private @Nullable OutputFormat selectedFormat;
     private int firstSelectedTick;
@@ -74,7 +74,6 @@ public final class RunResults {
         this.runId = runId;
         RunInputs inputs = client.getInputs(runId);
         graph = client.getCachedManifest(inputs.graphId());
-        Provenance latest = null;
         for (RunInputs.Segment segment : inputs.segments()) {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
             segmentsByFirstTick.put(segment.firstTick(), segment);
@@ -83,11 +82,8 @@ public final class RunResults {
                     segment.resultSchema().length > 0
                             ? StoredSchema.decodeSchema(segment.resultSchema(), graph)
                             : ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment)));
-            latest = latest == null
-                    ? new Provenance(graph, scenario)
-                    : latest.createFork(segment.firstTick() - 1, scenario);
+            scenariosByFirstTick.put(segment.firstTick(), scenario);
         }
-        provenance = Objects.requireNonNull(latest);
     }
 
     public static Scenario readScenario(ClusterClient client, long runId) throws IOException {
@@ -146,7 +142,7 @@ public final class RunResults {
     }
 
     /**
-     * Writes {@code ticks.csv}, the output tables and, last, {@code manifest.json}.
+     * Writes {@code ticks.csv}, the output tables, the model jars, {@code run.json} and, last, {@code manifest.json}.
      *
      * @param waitListener receives the reason why the download is delayed
      * @throws IOException if the run has suspect ticks, after writing the earlier ones
@@ -156,13 +152,13 @@ public final class RunResults {
         RunStatus status = client.getRun(runId);
         int lastTick = checkSelectedTicks(status);
         if (status.firstSuspectTick() < 0) {
-            return followRun(outputDirectory, () -> new Target(lastTick, true), listener, waitListener);
+            return followRun(status, outputDirectory, () -> new Target(lastTick, true), listener, waitListener);
         }
         int lastReproducedTick = Math.min(lastTick, status.firstSuspectTick() - 1);
         String writtenTicks = "no results";
         if (lastReproducedTick >= firstSelectedTick) {
-            Extent extent =
-                    followRun(outputDirectory, () -> new Target(lastReproducedTick, true), listener, waitListener);
+            Extent extent = followRun(
+                    status, outputDirectory, () -> new Target(lastReproducedTick, true), listener, waitListener);
             writtenTicks = "only ticks " + extent.firstTick() + ".." + extent.lastTick();
         }
         throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId + " could not be reproduced, so "
@@ -205,9 +201,14 @@ public final class RunResults {
      * The caller checks for suspect ticks.
      */
     public Extent followRun(
-            Path outputDirectory, IOSupplier<Target> targets, TransferListener listener, Consumer<String> waitListener)
+            RunStatus status,
+            Path outputDirectory,
+            IOSupplier<Target> targets,
+            TransferListener listener,
+            Consumer<String> waitListener)
             throws IOException {
-        try (var results = ResultDirectory.open(outputDirectory, provenance, listFileNames());
+        try (var results = ResultDirectory.open(
+                        outputDirectory, downloadProvenance(), describeRun(status), listFileNames());
                 var ticks = new TicksWriter(outputDirectory, getSchemaAt(Integer.MAX_VALUE), firstSelectedTick)) {
             WrittenTables tables = streamTables(
                     results.getStagingDirectory(),
@@ -218,6 +219,17 @@ public final class RunResults {
             results.commitResults(ticks, tables.filesByName());
             return new Extent(firstSelectedTick, ticks.getLastTick(), Math.min(tables.lastTick(), lastSelectedTick));
         }
+    }
+
+    private static RunDetails describeRun(RunStatus status) {
+        return new RunDetails(
+                status.runId(),
+                status.parentRunId() < 0 ? null : status.parentRunId(),
+                status.name(),
+                status.owner(),
+                status.scenarioName(),
+                status.overrides(),
+                status.submittedAt());
     }
 
     private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick) {}
@@ -269,8 +281,9 @@ public final class RunResults {
     }
 
     private ResultSelection createSelection(int lastTick) {
-        List<OutputFormat> defaultFormats =
-                selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
+        List<OutputFormat> defaultFormats = selectedTable == null
+                ? scenariosByFirstTick.lastEntry().getValue().getOutputFormats()
+                : List.of(OutputFormat.CSV);
         return new ResultSelection(
                 selectedTable,
                 selectedFormat == null ? defaultFormats : List.of(selectedFormat),
@@ -317,20 +330,25 @@ public final class RunResults {
         return graph;
     }
 
-    /** Configures the model under which {@code tick} was executed: in a fork, an ancestor's up to the fork's tick. */
-    ModelDefinition loadModelAt(int tick) throws IOException {
-        RunInputs.Segment segment =
-                Objects.requireNonNull(segmentsByFirstTick.floorEntry(tick)).getValue();
-        return ModelLoader.loadModel(
-                Scenario.parseJson(segment.scenarioJson()), graph, client.downloadModelJar(segment));
+    /** Returns the run's inputs with their jars. The loss of a jar must not make the stored results unavailable. */
+    Provenance downloadProvenance() throws IOException {
+        var scenarios = new TreeMap<>(scenariosByFirstTick);
+        for (var entry : scenarios.entrySet()) {
+            RunInputs.Segment segment = Objects.requireNonNull(segmentsByFirstTick.get(entry.getKey()));
+            try {
+                if (segment.modelJar() != null) {
+                    entry.setValue(entry.getValue().withModelJar(client.downloadModelJar(segment)));
+                }
+            } catch (MissingBlobException exception) {
+                System.err.println(
+                        "The model jar, which 'tickgraph verify' needs, is unavailable: " + exception.getMessage());
+            }
+        }
+        return Provenance.createForLineage(graph, scenarios);
     }
 
     private ResultSchema getSchemaAt(int tick) {
         return Objects.requireNonNull(schemasByFirstTick.floorEntry(tick)).getValue();
-    }
-
-    boolean isFirstTickOfFork(int tick) {
-        return tick > 0 && schemasByFirstTick.containsKey(tick);
     }
 
     /** Returns a non-empty prefix of the committed ticks {@code firstTick..lastTick}. */

@@ -1,10 +1,13 @@
 package io.tickgraph.cli.run;
 
+import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.reference.ReferenceRun;
 import io.tickgraph.engine.reference.TickSummary;
+import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -42,6 +45,8 @@ public final class ReferenceCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = scenarioOptions.readScenario();
         PrintWriter errorOutput = command.commandLine().getErr();
+        ScenarioSource source = scenarioOptions.describeSource();
+        var details = RunDetails.describeLocalRun("", ClusterClient.LOGIN_NAME, source.name(), source.overrides());
         TickSummary last;
         try (Graph graph = Graph.load(scenarioOptions.graphDirectory);
                 ProgressBar progress = ProgressBar.createForTicks("reference")) {
@@ -51,6 +56,7 @@ public final class ReferenceCommand implements Callable<Integer> {
                     exportTicks.stream()
                             .map(tick -> scenario.parseTick("--export-tick", tick))
                             .collect(Collectors.toCollection(TreeSet::new)),
+                    details,
                     outputDirectory,
                     summary -> progress.setProgress(summary.tick(), scenario.getFinalTick()));
         }

@@ -36,7 +36,7 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
         this.client = client;
         this.outputDirectory = outputDirectory;
         task = executor.submit(() -> new RunResults(client, submitted.runId())
-                .followRun(outputDirectory, this::awaitTarget, this::reportProgress, this::reportDelay));
+                .followRun(submitted, outputDirectory, this::awaitTarget, this::reportProgress, this::reportDelay));
     }
 
     @Override

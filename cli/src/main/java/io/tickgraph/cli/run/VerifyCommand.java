@@ -4,17 +4,34 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.RunVerifier;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.cli.console.TextTable;
+import io.tickgraph.engine.verify.DirectoryVerifier;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code tickgraph verify}. */
-@Command(name = "verify", description = "Compare every committed tick of a run with the reference engine.")
-public final class VerifyCommand extends ExistingRunCommand {
+@Command(
+        name = "verify",
+        description = {
+            "Compare a results directory, or the committed ticks of a run, with the reference engine.",
+            "A directory needs no cluster. Its model jar, if any, executes with your permissions."
+        })
+public final class VerifyCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "RESULTS_DIRECTORY|RUN",
+            description =
+                    "A directory, or a run id. With a cluster, a number is a run id; write the directory 7 as ./7.")
+    private String target;
+
     @Option(
             names = "--graph",
             required = true,
@@ -22,9 +39,44 @@ public final class VerifyCommand extends ExistingRunCommand {
             description = "The directory of the run's graph, with any sharding.")
     private Path graphDirectory;
 
+    @Option(
+            names = "--temporary-directory",
+            paramLabel = "DIR",
+            description = "Holds the recomputed files of RESULTS_DIRECTORY. Default: ${DEFAULT-VALUE}.")
+    private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Mixin
+    private ClusterOptions cluster;
+
     @Override
-    int executeCommand(ClusterClient client) throws IOException {
-        return verifyRun(client, runId, graphDirectory);
+    public Integer call() throws IOException {
+        Path directory = Path.of(target);
+        if (!target.matches("\\d{1,18}") || (!cluster.isSpecified() && Files.isDirectory(directory))) {
+            return verifyDirectory(directory);
+        }
+        try (ClusterClient client = cluster.openClient()) {
+            return verifyRun(client, Long.parseLong(target), graphDirectory);
+        }
+    }
+
+    private int verifyDirectory(Path directory) throws IOException {
+        DirectoryVerifier.Report report;
+        try (ProgressBar progressBar = ProgressBar.createForTicks("reference")) {
+            report = DirectoryVerifier.verifyDirectory(
+                    directory,
+                    graphDirectory,
+                    temporaryDirectory,
+                    progressBar::setProgress,
+                    message -> progressBar.printMessage(TextTable.sanitizeText(message)));
+        }
+        if (!report.differences().isEmpty()) {
+            System.err.println("error: " + directory + " failed verification. Differences: "
+                    + report.differences().size());
+            return ExitCode.SOFTWARE;
+        }
+        System.out.println(directory + " matches the reference engine in ticks " + report.firstTick() + ".."
+                + report.finalTick() + ": " + String.join(", ", report.comparedNames()));
+        return ExitCode.OK;
     }
 
     /** Prints the result, and returns the exit status. */

@@ -9,12 +9,14 @@ import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.RunLabels;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private final ShardedEngine engine = new ShardedEngine();
     private final Path graphDirectory;
     private final Graph graph;
+    private final RunLabels labels;
     private final int inputShardCount;
     private final int parallelism;
     private final int threadsPerRun;
@@ -52,10 +55,12 @@ final class LocalBackend implements RunBackend, AutoCloseable {
             Path graphDirectory,
             Path scratchDirectory,
             SweepModels models,
+            RunLabels labels,
             int runCount,
             @Nullable Integer requestedParallelism)
             throws IOException {
         this.graphDirectory = graphDirectory;
+        this.labels = labels;
         inputShardCount = models.getGraph().shardCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
         long budgetBytes =
@@ -106,8 +111,13 @@ final class LocalBackend implements RunBackend, AutoCloseable {
         var execution = new LocalExecution(initialModel, model, task.getForkTick(), scenario.getFinalTick());
         boolean isJar = scenario.getModelJarSha256().isPresent();
         var hashes = new ResultHashes(execution);
-        try (var results =
-                        ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
+        var details = RunDetails.describeLocalRun(
+                labels.name(),
+                labels.owner(),
+                task.source().name(),
+                task.source().overrides());
+        try (var results = ResultDirectory.open(
+                        task.directory(), task.createProvenance(graph.getManifest()), details, Set.of());
                 var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(),
@@ -116,12 +126,9 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                         graph.getIdDictionary(),
                         graph.getManifest().vertexCount())) {
             execution.executeTicks(graph, threadsPerRun, LocalRun.ShardOrder.ASCENDING, totals -> {
-                boolean isShared = totals.tick() <= execution.forkTick();
-                ticks.writeTick(
-                        totals.tick(),
-                        totals.digest(),
-                        isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
-                tables.appendEncodedTick(totals.tick(), execution.getModelAt(totals.tick()), totals.outputs());
+                ModelDefinition tickModel = execution.getModelAt(totals.tick());
+                ticks.writeTick(totals.tick(), totals.digest(), tickModel, totals.counters());
+                tables.appendEncodedTick(totals.tick(), tickModel, totals.outputs());
                 if (isJar) {
                     hashes.addTick(totals);
                 }
@@ -188,14 +195,5 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                         .mapToLong(program::estimateMemoryBytes)
                         .sum()
                 + (hasTables ? Math.min(MAX_TABLE_BYTES, TABLE_BYTES_PER_VERTEX * graph.vertexCount()) : 0);
-    }
-
-    /** A counter that a fork adds is 0 in its parent's ticks. */
-    private static long[] alignCounters(long[] values, ModelDefinition parent, ModelDefinition fork) {
-        List<String> parentNames = SweepModels.listNames(parent.counters());
-        return fork.counters().stream()
-                .mapToInt(counter -> parentNames.indexOf(counter.name()))
-                .mapToLong(index -> index < 0 ? 0 : values[index])
-                .toArray();
     }
 }

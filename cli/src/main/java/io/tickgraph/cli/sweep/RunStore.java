@@ -1,5 +1,6 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.engine.results.BuildInfo;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.results.TicksWriter;
@@ -25,7 +26,7 @@ final class RunStore {
 
     RunStore(Path directory, String graphHash) throws IOException {
         this.directory = directory;
-        sharedInputs = ManifestFile.readProductVersion() + "\n" + graphHash;
+        sharedInputs = BuildInfo.readProductVersion() + "\n" + graphHash;
     }
 
     RunTask createTask(Scenario scenario, Optional<RunTask.ForkPoint> forkPoint, ScenarioSource source) {

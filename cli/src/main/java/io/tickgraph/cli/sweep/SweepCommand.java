@@ -87,7 +87,12 @@ public final class SweepCommand implements Callable<Integer> {
                 executeOnCluster(sweep, models, store, progressBar);
             } else {
                 try (var backend = new LocalBackend(
-                        graphDirectory, getScratchDirectory(), models, sweep.countRuns(), parallelRunCount)) {
+                        graphDirectory,
+                        getScratchDirectory(),
+                        models,
+                        labels.parseLabels(),
+                        sweep.countRuns(),
+                        parallelRunCount)) {
                     executeSweep(sweep, models, store, backend, progressBar);
                 }
             }

@@ -8,7 +8,7 @@ import static io.tickgraph.cli.sweep.ReportText.formatRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.api.TickCalendar;
-import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.BuildInfo;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
@@ -90,7 +90,7 @@ final class SweepReport {
                 .ifPresent(counterName -> html.append(MainEffectTable.formatTable(counterName, groups)));
         appendIntroduction(graph, groups.getFirst().plottedTicks());
         groups.forEach(this::appendGroup);
-        appendElement("footer", "tickgraph " + ManifestFile.readProductVersion() + ", graph " + graph.contentHash());
+        appendElement("footer", "tickgraph " + BuildInfo.readProductVersion() + ", graph " + graph.contentHash());
         html.append("</body></html>\n");
         try (var file = new PendingFile(path)) {
             Files.writeString(file.getPartialPath(), html);

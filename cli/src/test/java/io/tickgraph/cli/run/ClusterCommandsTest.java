@@ -108,7 +108,7 @@ class ClusterCommandsTest {
         cli.assertSuccess(command + " --to 21 --table rt --format parquet");
         try (var files = Files.list(directory.resolve("range"))) {
             assertEquals(
-                    List.of("manifest.json", "rt.parquet", "ticks.csv"),
+                    List.of("manifest.json", "rt.parquet", "run.json", "ticks.csv"),
                     files.map(file -> file.getFileName().toString()).sorted().toList());
         }
         cli.assertFailure(2, "only ticks 0..40", command + " --from 41");

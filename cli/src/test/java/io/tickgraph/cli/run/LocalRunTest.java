@@ -61,7 +61,7 @@ class LocalRunTest {
         CommandRunner.Execution second = cli.startCommand(RUN);
         second.assertExitStatus(0);
         assertTrue(second.readErrors().contains("Resuming after tick"), second.readErrors());
-        assertEquals(List.of("manifest.json", "ticks.csv"), listOutputNames());
+        assertEquals(List.of("manifest.json", "run.json", "ticks.csv"), listOutputNames());
         cli.assertSuccess("reference audit.toml --graph graph --output expected");
         cli.assertSameFiles("expected", "actual", "ticks.csv", "manifest.json");
     }

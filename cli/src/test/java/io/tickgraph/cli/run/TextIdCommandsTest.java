@@ -6,9 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
-import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,6 +99,7 @@ class TextIdCommandsTest {
     void exportsStateInOrderOfText() throws Exception {
         cli.assertSuccess("export " + completedRun + " --tick 3 --output exports/state-3.csv" + CLUSTER);
         cli.assertSameFiles("expected", "exports", "state-3.csv");
+        assertTrue(cli.assertSuccess("verify expected --graph graph").contains("state-3.csv"));
         cli.assertSuccess("export " + completedRun + " --tick 3 --output exports/state.parquet" + CLUSTER);
         assertEquals(
                 "-1 I|007 I|385d838fc9853154 I|69d44029211f77eb I|7 I|@ann I|Zoë, B S|alone S",
@@ -145,15 +143,7 @@ class TextIdCommandsTest {
 
     @Test
     void writesTextIdsInTableAndFailureOfModelJar() throws Exception {
-        try (var jar = new JarOutputStream(Files.newOutputStream(directory.resolve("model.jar")))) {
-            for (Class<?> type : List.of(PartnerModel.class, PartnerModel.Program.class)) {
-                String name = type.getName().replace('.', '/') + ".class";
-                jar.putNextEntry(new JarEntry(name));
-                try (var content = PartnerModel.class.getResourceAsStream("/" + name)) {
-                    content.transferTo(jar);
-                }
-            }
-        }
+        PartnerModelJar.writeJar(directory.resolve("model.jar"));
         Files.writeString(
                 directory.resolve("jar.toml"),
                 "seed = 1\nticks = 1\nmodel = { jar = 'model.jar', class = '%s', person = '007', partner = 7 }\n"

@@ -83,6 +83,7 @@ class SweepCommandTest {
                 + " --set model.interventions.0={type='closure',factor=0.5,start=" + (Integer.parseInt(fork[4]) + 1)
                 + "}");
         runner.assertSameFiles("reference", "local/" + fork[5], "ticks.csv", "transitions.csv");
+        runner.assertSuccess("verify local/" + fork[5] + " --graph graph");
         String report = Files.readString(directory.resolve("local/report.html"));
         assertTrue(report.contains("=&lt;script&gt;")
                 && report.contains("<polygon")

@@ -5,25 +5,44 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.ResultLayout;
 import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TicksWriter;
-import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.results.WrittenFile;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOConsumer;
 
-/** Runs a scenario on the reference engine and writes its result files. */
-public final class ReferenceRun {
-    private ReferenceRun() {}
+/** Executes a run on the reference engine and writes its result files. */
+public final class ReferenceRun implements AutoCloseable {
+    private final LineageExecution execution;
+    private final Graph graph;
+    private final ResultLayout layout;
+    private final Path stagingDirectory;
+    private final List<OpenTables> openTables = new ArrayList<>();
+
+    private record OpenTables(OutputTables tables, int lastSourceTick) {}
+
+    private ReferenceRun(LineageExecution execution, ResultLayout layout, Path stagingDirectory) {
+        this.execution = execution;
+        this.layout = layout;
+        this.stagingDirectory = stagingDirectory;
+        graph = execution.getGraph();
+    }
 
     /**
-     * Returns the summary of the last tick.
+     * Writes all results of {@code scenario}, and returns the summary of the last tick.
      *
      * @param exportTicks the ticks T for which to write {@code state-T.csv}
      * @param tickListener called after each tick
@@ -32,51 +51,98 @@ public final class ReferenceRun {
             Scenario scenario,
             Graph graph,
             Set<Integer> exportTicks,
+            RunDetails details,
             Path outputDirectory,
             Consumer<TickSummary> tickListener)
             throws IOException {
         int lastTick = scenario.getFinalTick();
+        var ticksByStateFileName = new HashMap<String, Integer>();
         for (int tick : exportTicks) {
             if (tick < 0 || tick > lastTick) {
                 throw new InvalidInputException("--export-tick must be in 0.." + lastTick + ", found " + tick);
             }
+            ticksByStateFileName.put(StateFile.formatFileName(tick), tick);
         }
-        ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
-
-        var selection = ResultSelection.selectAll(scenario.getOutputFormats());
-        var fileNames = new HashSet<>(OutputTables.listFileNames(List.of(model), selection));
-        exportTicks.forEach(tick -> fileNames.add(getStateFileName(tick)));
-        try (var engine = new ReferenceEngine(graph, model);
-                var results = ResultDirectory.open(
-                        outputDirectory, new Provenance(graph.getManifest(), scenario), fileNames);
-                var ticks = new TicksWriter(outputDirectory, model);
-                var tables = new OutputTables(
-                        results.getStagingDirectory(),
-                        List.of(model),
-                        selection,
-                        graph.getIdDictionary(),
-                        graph.getManifest().vertexCount())) {
-            TickSummary summary;
-            do {
-                summary = engine.executeTick();
-                ticks.writeTick(summary.tick(), summary.digest(), summary.counters());
-                ticks.flush();
-                tables.appendTick(summary.tick(), engine::writeOutput);
-                if (exportTicks.contains(summary.tick())) {
-                    Path file = results.getStagingDirectory().resolve(getStateFileName(summary.tick()));
-                    StateFile.writeViews(file, model.fields(), engine.listStateViews(), graph.getIdDictionary());
-                }
-                tickListener.accept(summary);
-            } while (summary.tick() < lastTick);
-            graph.checkUnchanged();
-            results.commitResults(ticks, tables.commitFiles(lastTick));
-            return summary;
-        } catch (ModelFailureException failure) {
-            throw failure.translateIds(graph.getIdDictionary());
+        var allTables = new ResultLayout.Tables(ResultSelection.selectAll(scenario.getOutputFormats()), lastTick);
+        var layout = new ResultLayout(0, lastTick, List.of(allTables), ticksByStateFileName);
+        try (var execution = new LineageExecution(new Provenance(graph.getManifest(), scenario), graph)) {
+            return writeResults(execution, layout, details, outputDirectory, tickListener);
         }
     }
 
-    private static String getStateFileName(int tick) {
-        return "state-" + tick + ".csv";
+    /** Writes the files of {@code layout} from an unstarted {@code execution}, and returns its last tick's summary. */
+    public static TickSummary writeResults(
+            LineageExecution execution,
+            ResultLayout layout,
+            RunDetails details,
+            Path outputDirectory,
+            Consumer<TickSummary> tickListener)
+            throws IOException {
+        List<ModelDefinition> models = execution.listModels();
+        var fileNames = new HashSet<>(layout.ticksByStateFileName().keySet());
+        layout.tables().forEach(tables -> fileNames.addAll(OutputTables.listFileNames(models, tables.selection())));
+        int lastTick = layout.findLastRequiredTick();
+        try (var results = ResultDirectory.open(outputDirectory, execution.getProvenance(), details, fileNames);
+                var ticks = new TicksWriter(outputDirectory, models.getLast(), layout.firstTick());
+                var run = new ReferenceRun(execution, layout, results.getStagingDirectory())) {
+            run.openTables();
+            TickSummary summary;
+            do {
+                summary = execution.executeTick();
+                run.writeTick(summary, ticks);
+                tickListener.accept(summary);
+            } while (summary.tick() < lastTick);
+            execution.getGraph().checkUnchanged();
+            results.commitResults(ticks, run.commitTables());
+            return summary;
+        }
+    }
+
+    private void openTables() throws IOException {
+        for (ResultLayout.Tables selected : layout.tables()) {
+            var tables = new OutputTables(
+                    stagingDirectory,
+                    execution.listModels(),
+                    selected.selection(),
+                    graph.getIdDictionary(),
+                    graph.getManifest().vertexCount());
+            openTables.add(new OpenTables(tables, selected.lastSourceTick()));
+        }
+    }
+
+    private void writeTick(TickSummary summary, TicksWriter ticks) throws IOException {
+        int tick = summary.tick();
+        ModelDefinition model = execution.getCurrentModel();
+        if (tick >= layout.firstTick() && tick <= layout.finalTick()) {
+            ticks.writeTick(tick, summary.digest(), model, summary.counters());
+            ticks.flush();
+        }
+        for (OpenTables open : openTables) {
+            if (tick <= open.lastSourceTick) {
+                open.tables.appendTick(tick, execution.getEngine()::writeOutput);
+            }
+        }
+        for (var stateFile : layout.ticksByStateFileName().entrySet()) {
+            if (stateFile.getValue() == tick) {
+                StateFile.writeViews(
+                        stagingDirectory.resolve(stateFile.getKey()),
+                        model.fields(),
+                        execution.getEngine().listStateViews(),
+                        graph.getIdDictionary());
+            }
+        }
+    }
+
+    private Map<String, WrittenFile> commitTables() throws IOException {
+        var files = new HashMap<String, WrittenFile>();
+        for (OpenTables open : openTables) {
+            files.putAll(open.tables.commitFiles(open.lastSourceTick));
+        }
+        return files;
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOConsumer.forAll(open -> open.tables.close(), openTables);
     }
 }

@@ -67,6 +67,14 @@ final class CounterResultTable implements ResultTable {
         return firstTick <= selection.lastTick();
     }
 
+    /** An incomplete period has rows only if the run ends in it. */
+    @Override
+    public int findLastSourceTick(ResultSelection selection, int lastTick) {
+        return lastTick <= selection.lastTick()
+                ? lastTick
+                : selection.lastTick() + (table.period().tickCount() > 1 ? 1 : 0);
+    }
+
     @Override
     public void appendTick(int tick, RowList deltas, RowSink sink) throws IOException {
         writePeriodsBefore(tick, sink);

@@ -1,17 +1,21 @@
 package io.tickgraph.engine.results;
 
-import com.fasterxml.jackson.core.JacksonException;
+import static io.tickgraph.engine.results.JsonFiles.MAPPER;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphJson;
+import io.tickgraph.graph.GraphOrigin;
+import io.tickgraph.graph.InputChecks;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -24,8 +28,11 @@ import org.apache.commons.codec.digest.DigestUtils;
 public final class ManifestFile {
     public static final String FILE_NAME = "manifest.json";
 
-    private static final int FORMAT_VERSION = 1;
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** Version 1 has no {@code run.json}, model jar, {@code graph_origin} or {@code last_source_tick}. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final String GRAPH_ORIGIN_KEY = "graph_origin";
+    private static final String LAST_SOURCE_TICK_KEY = "last_source_tick";
 
     private final ObjectNode root;
     private final SortedMap<String, JsonNode> entriesByFileName = new TreeMap<>();
@@ -39,13 +46,17 @@ public final class ManifestFile {
     public static ManifestFile createForGraph(String graphHash) throws IOException {
         return new ManifestFile(MAPPER.createObjectNode()
                 .put("format_version", FORMAT_VERSION)
-                .put("version", readProductVersion())
+                .put("version", BuildInfo.readProductVersion())
                 .put("graph_hash", graphHash));
     }
 
     static ManifestFile createForRun(Provenance provenance) throws IOException {
         ManifestFile manifest = createForGraph(provenance.graph().contentHash());
-        describeInputs(provenance, manifest.root);
+        if (!provenance.graph().origin().equals(GraphOrigin.UNKNOWN)) {
+            manifest.root.set(
+                    GRAPH_ORIGIN_KEY, MAPPER.valueToTree(provenance.graph().origin()));
+        }
+        ManifestLineage.writeLineage(provenance, manifest.root);
         return manifest;
     }
 
@@ -55,24 +66,17 @@ public final class ManifestFile {
      * @throws InvalidInputException if it is not a manifest
      */
     public static Optional<ManifestFile> readFile(Path file) throws IOException {
+        return readFile(file, "Delete it, or choose another directory.");
+    }
+
+    /** Like {@link #readFile(Path)}; {@code advice} ends the error message. */
+    public static Optional<ManifestFile> readFile(Path file, String advice) throws IOException {
         if (!Files.isRegularFile(file)) {
             return Optional.empty();
         }
-        String message = file + " is damaged or is not a tickgraph manifest. Delete it, or choose another directory.";
-        try {
-            if (MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode root && root.has("graph_hash")) {
-                return Optional.of(new ManifestFile(root));
-            }
-        } catch (JacksonException exception) {
-            throw new InvalidInputException(message, exception);
-        }
-        throw new InvalidInputException(message);
-    }
-
-    public static String readProductVersion() throws IOException {
-        try (InputStream input = Objects.requireNonNull(ManifestFile.class.getResourceAsStream("version.txt"))) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();
-        }
+        return Optional.of(new ManifestFile(JsonFiles.readObject(file, "graph_hash")
+                .orElseThrow(() ->
+                        new InvalidInputException(file + " is damaged or is not a tickgraph manifest. " + advice))));
     }
 
     /** Returns {@code columns} as the JSON array that a manifest has for each file. */
@@ -85,12 +89,22 @@ public final class ManifestFile {
         addFile(name, new WrittenFile(columns, computeSha256(contentPath)));
     }
 
+    /** For an output table, {@link #setTicks} must have been called. */
     public void addFile(String name, WrittenFile file) {
-        entriesByFileName.put(
-                name,
-                MAPPER.createObjectNode()
-                        .put("sha256", file.sha256())
-                        .set("columns", MAPPER.valueToTree(file.columns())));
+        ObjectNode entry = addHash(name, file.sha256());
+        file.lastSourceTick().ifPresent(tick -> {
+            if (tick != root.path("final_tick").intValue()) {
+                entry.put(LAST_SOURCE_TICK_KEY, tick);
+            }
+        });
+        entry.set("columns", MAPPER.valueToTree(file.columns()));
+    }
+
+    /** Lists the file {@code name} without columns, and returns its entry. */
+    ObjectNode addHash(String name, String sha256) {
+        ObjectNode entry = MAPPER.createObjectNode().put("sha256", sha256);
+        entriesByFileName.put(name, entry);
+        return entry;
     }
 
     /** Returns whether {@code file} is listed and has the listed content. */
@@ -102,11 +116,84 @@ public final class ManifestFile {
     }
 
     public void writeFile(Path file) throws IOException {
+        JsonFiles.writeObject(file, completeTree());
+    }
+
+    /** Returns the SHA-256 of the file that {@link #writeFile} writes. */
+    String computeFileHash() {
+        return DigestUtils.sha256Hex(JsonFiles.formatObject(completeTree()));
+    }
+
+    private ObjectNode completeTree() {
         root.putObject("files").setAll(entriesByFileName);
-        try (var pending = new PendingFile(file)) {
-            Files.writeString(pending.getPartialPath(), root.toPrettyString() + "\n");
-            pending.commitFile();
+        return root;
+    }
+
+    /** Refuses the manifest of a later release, which was read from {@code file}. */
+    public void checkReadable(Path file) {
+        InputChecks.checkRange(
+                file + ": format_version", root.path("format_version").asLong(), 1, FORMAT_VERSION);
+    }
+
+    public boolean hasCurrentFormat() {
+        return root.path("format_version").asLong() == FORMAT_VERSION;
+    }
+
+    public boolean isFromThisRelease() throws IOException {
+        return hasCurrentFormat() && root.path("version").asText().equals(BuildInfo.readProductVersion());
+    }
+
+    public String getGraphHash() {
+        return root.path("graph_hash").asText();
+    }
+
+    public GraphOrigin parseGraphOrigin() {
+        return root.has(GRAPH_ORIGIN_KEY)
+                ? GraphJson.parseJson(
+                        root.get(GRAPH_ORIGIN_KEY).toString(), GraphOrigin.class, GRAPH_ORIGIN_KEY + " in " + FILE_NAME)
+                : GraphOrigin.UNKNOWN;
+    }
+
+    /** Returns the scenarios of the run and its ancestors, without their jars, by the first tick that each governs. */
+    public NavigableMap<Integer, Scenario> parseLineage() {
+        return ManifestLineage.parseLineage(root);
+    }
+
+    public int parseFirstTick(int maxTick) {
+        return root.has("first_tick") ? ManifestLineage.parseTick(root, "first_tick", 0, maxTick) : 0;
+    }
+
+    public int parseFinalTick(int maxTick) {
+        return ManifestLineage.parseTick(root, "final_tick", 0, maxTick);
+    }
+
+    /** Returns {@link WrittenFile#lastSourceTick}, which is -1 if the cluster had stored no output yet. */
+    public int parseLastSourceTick(String fileName, int maxTick) {
+        JsonNode entry = entriesByFileName.get(fileName);
+        return entry != null && entry.has(LAST_SOURCE_TICK_KEY)
+                ? ManifestLineage.parseTick(entry, LAST_SOURCE_TICK_KEY, -1, maxTick)
+                : parseFinalTick(maxTick);
+    }
+
+    /** Names the values that describe the results otherwise than the manifest of their recomputation does. */
+    public List<String> listDifferingKeys(ManifestFile expected) {
+        var keys = new ArrayList<String>();
+        if (!root.path("final_digest").equals(expected.root.path("final_digest"))) {
+            keys.add("final_digest");
         }
+        if (hasCurrentFormat()) { // Release 0.2.0 listed some columns under other names than their files have.
+            expected.entriesByFileName.forEach((name, entry) -> {
+                if (!entriesByFileName.getOrDefault(name, entry).path("columns").equals(entry.path("columns"))) {
+                    keys.add("the columns of " + name);
+                }
+            });
+        }
+        return keys;
+    }
+
+    /** Returns whether this manifest has no {@code graph_origin}, or that of {@code other}. */
+    public boolean isGraphOriginConfirmedBy(ManifestFile other) {
+        return !root.has(GRAPH_ORIGIN_KEY) || root.get(GRAPH_ORIGIN_KEY).equals(other.root.get(GRAPH_ORIGIN_KEY));
     }
 
     /** {@code lastTick} is the last tick of the result files; it is below the scenario's for an unfinished run. */
@@ -122,7 +209,7 @@ public final class ManifestFile {
     }
 
     /** Returns false for a manifest of release 0.1.0. */
-    boolean hasFileList() {
+    public boolean hasFileList() {
         return root.has("files");
     }
 
@@ -143,21 +230,11 @@ public final class ManifestFile {
 
     boolean hasSameTicks(ManifestFile other) {
         return hasSameInputs(other)
-                && Stream.of("first_tick", "final_tick")
+                && Stream.of("format_version", "first_tick", "final_tick")
                         .allMatch(key -> root.path(key).equals(other.root.path(key)));
     }
 
-    private static void describeInputs(Provenance provenance, ObjectNode target) throws IOException {
-        target.put("seed", provenance.scenario().getSeed())
-                .put("model_hash", provenance.scenario().computeModelHash())
-                .set("scenario", MAPPER.readTree(provenance.scenario().toJson()));
-        if (provenance.origin().isPresent()) {
-            target.put("fork_tick", provenance.origin().get().forkTick());
-            describeInputs(provenance.origin().get().parent(), target.putObject("parent"));
-        }
-    }
-
-    private static String computeSha256(Path file) throws IOException {
+    static String computeSha256(Path file) throws IOException {
         return new DigestUtils(DigestUtils.getSha256Digest()).digestAsHex(file);
     }
 }

@@ -78,12 +78,17 @@ public final class OutputTables implements AutoCloseable {
         }
     }
 
-    /** Returns the names of the files of {@code selection}; throws if it names a table that the run lacks. */
-    public static Set<String> listFileNames(List<? extends ResultSchema> lineage, ResultSelection selection) {
+    public static Set<String> listTableNames(List<? extends ResultSchema> lineage) {
         var names = new TreeSet<String>();
         lineage.getLast().rowTables().stream().map(RowTable::name).forEach(names::add);
         lineage.getLast().counterTables().stream().map(CounterTable::name).forEach(names::add);
         findTransitions(lineage).ifPresent(_ -> names.add(ReproductionTable.NAME));
+        return names;
+    }
+
+    /** Returns the names of the files of {@code selection}; throws if it names a table that the run lacks. */
+    public static Set<String> listFileNames(List<? extends ResultSchema> lineage, ResultSelection selection) {
+        Set<String> names = listTableNames(lineage);
         if (selection.tableName() != null && !names.contains(selection.tableName())) {
             throw new InvalidInputException("The run has no table '" + selection.tableName()
                     + "'; its output tables are "
@@ -149,7 +154,8 @@ public final class OutputTables implements AutoCloseable {
         }
         var files = new HashMap<String, WrittenFile>();
         for (OpenTable open : tables) {
-            files.putAll(open.writer.commitFiles());
+            int lastSourceTick = open.table.findLastSourceTick(selection, lastTick);
+            open.writer.commitFiles().forEach((name, file) -> files.put(name, file.withLastSourceTick(lastSourceTick)));
         }
         return files;
     }

@@ -93,6 +93,11 @@ final class ReproductionTable implements ResultTable {
     }
 
     @Override
+    public int findLastSourceTick(ResultSelection selection, int lastTick) {
+        return lastTick;
+    }
+
+    @Override
     public void appendTick(int tick, RowList rows, RowSink sink) {
         for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
             countSecondaryCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());

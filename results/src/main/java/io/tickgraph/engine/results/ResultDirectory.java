@@ -1,6 +1,7 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.Scenario;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -15,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -26,23 +27,28 @@ import org.apache.commons.io.file.PathUtils;
 public final class ResultDirectory implements AutoCloseable {
     private static final String STAGING_DIRECTORY_NAME = "tickgraph-scratch-results";
     private static final String LOCK_FILE_NAME = ".lock";
-    private static final Pattern STATE_FILE_NAME = Pattern.compile("state-\\d+\\.(csv|parquet)");
+    private static final int JAR_NAME_HASH_LENGTH = 16;
 
     private final Path directory;
     private final Path stagingDirectory;
     private final FileChannel lockFile;
+    private final Provenance provenance;
+    private final RunDetails details;
     private final ManifestFile manifest;
 
-    private ResultDirectory(Path directory, FileChannel lockFile, ManifestFile manifest) {
+    private ResultDirectory(Path directory, FileChannel lockFile, Provenance provenance, RunDetails details)
+            throws IOException {
         this.directory = directory;
         this.lockFile = lockFile;
-        this.manifest = manifest;
+        this.provenance = provenance;
+        this.details = details;
+        manifest = ManifestFile.createForRun(provenance);
         stagingDirectory = directory.resolve(STAGING_DIRECTORY_NAME);
     }
 
     /** Creates and locks {@code directory} after {@link #checkReplaceable}. */
-    public static ResultDirectory open(Path directory, Provenance provenance, Set<String> newFileNames)
-            throws IOException {
+    public static ResultDirectory open(
+            Path directory, Provenance provenance, RunDetails details, Set<String> newFileNames) throws IOException {
         checkReplaceable(directory, provenance, newFileNames);
         Path stagingDirectory =
                 Files.createDirectories(Files.createDirectories(directory).resolve(STAGING_DIRECTORY_NAME));
@@ -53,7 +59,7 @@ public final class ResultDirectory implements AutoCloseable {
                 throw new InvalidInputException("Another tickgraph command is writing results to " + directory
                         + ". Wait for it, or choose another output directory.");
             }
-            var results = new ResultDirectory(directory, lockFile, ManifestFile.createForRun(provenance));
+            var results = new ResultDirectory(directory, lockFile, provenance, details);
             results.recoverFromInterruption();
             return results;
         } catch (IOException | RuntimeException exception) {
@@ -69,6 +75,7 @@ public final class ResultDirectory implements AutoCloseable {
     public static void checkReplaceable(Path directory, Provenance provenance, Set<String> newFileNames)
             throws IOException {
         Optional<ManifestFile> previous = ManifestFile.readFile(directory.resolve(ManifestFile.FILE_NAME));
+        RunFile.checkReplaceable(directory);
         if (previous.isEmpty() || previous.get().hasSameInputs(ManifestFile.createForRun(provenance))) {
             return;
         }
@@ -76,7 +83,7 @@ public final class ResultDirectory implements AutoCloseable {
         for (String name : listFileNames(directory)) {
             boolean isReplaced = newFileNames.contains(name) || name.equals(TicksWriter.FILE_NAME);
             if (!isReplaced
-                    && (STATE_FILE_NAME.matcher(name).matches()
+                    && (StateFile.parseTick(name).isPresent()
                             || (!previous.get().hasFileList() && mayBeOutputTable(directory.resolve(name))))) {
                 remainingNames.add(name);
             }
@@ -86,6 +93,16 @@ public final class ResultDirectory implements AutoCloseable {
                     + " holds results of another run that this run would not replace: "
                     + String.join(", ", remainingNames) + ". Move or delete them, or choose another output directory.");
         }
+    }
+
+    /** Returns the name of the scenario's jar in a result directory; empty for a built-in model. */
+    public static Optional<String> findJarFileName(Scenario scenario) {
+        return scenario.getModelJarSha256()
+                .map(hash -> "model-" + hash.substring(0, Math.min(hash.length(), JAR_NAME_HASH_LENGTH)) + ".jar");
+    }
+
+    public static boolean isTableFileName(String name) {
+        return name.endsWith(".csv") || name.endsWith(".parquet");
     }
 
     /** Returns the directory for the new tables and state files. */
@@ -100,7 +117,9 @@ public final class ResultDirectory implements AutoCloseable {
         manifest.setTicks(ticks.getFirstTick(), ticks.getLastTick(), ticks.getLastDigest());
         manifest.addFile(TicksWriter.FILE_NAME, stagedTicks, ticks.getColumns());
         tableFiles.forEach(manifest::addFile);
+        stageModelJars();
         keepTablesOfSameRun();
+        RunFile.writeFile(stagingDirectory, details, provenance.graph().graphId(), manifest.computeFileHash());
         manifest.writeFile(stagingDirectory.resolve(ManifestFile.FILE_NAME));
         publishStagedFiles(manifest);
     }
@@ -111,6 +130,20 @@ public final class ResultDirectory implements AutoCloseable {
         lockFile.close(); // NFS cannot remove the directory of an open file.
         if (!Files.exists(stagingDirectory.resolve(ManifestFile.FILE_NAME))) {
             PathUtils.deleteDirectory(stagingDirectory);
+        }
+    }
+
+    private void stageModelJars() throws IOException {
+        for (Scenario scenario : provenance.mapScenariosByFirstTick().values()) {
+            String name = findJarFileName(scenario).orElse(null);
+            byte[] content = scenario.getModelJar();
+            if (name != null && content.length > 0 && !manifest.getFileNames().contains(name)) {
+                try (var file = new PendingFile(stagingDirectory.resolve(name))) {
+                    Files.write(file.getPartialPath(), content);
+                    file.commitFile();
+                }
+                manifest.addHash(name, DigestUtils.sha256Hex(content));
+            }
         }
     }
 
@@ -152,7 +185,7 @@ public final class ResultDirectory implements AutoCloseable {
         }
         Files.deleteIfExists(directory.resolve(ManifestFile.FILE_NAME));
         for (String name : listFileNames(stagingDirectory)) {
-            if (name.endsWith(".csv") || name.endsWith(".parquet")) {
+            if (isTableFileName(name) || newNames.contains(name) || name.equals(RunFile.FILE_NAME)) {
                 publishFile(name);
             }
         }
@@ -187,7 +220,7 @@ public final class ResultDirectory implements AutoCloseable {
         }
     }
 
-    private static List<String> listFileNames(Path directory) throws IOException {
+    public static List<String> listFileNames(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> String.valueOf(file.getFileName()))
                     .sorted()

@@ -19,9 +19,11 @@ public record ResultSelection(@Nullable String tableName, List<OutputFormat> for
     }
 
     public List<String> listFileNames(String name) {
-        return formats.stream()
-                .map(format -> name + "." + format.getExtension())
-                .toList();
+        return formats.stream().map(format -> formatFileName(name, format)).toList();
+    }
+
+    public static String formatFileName(String tableName, OutputFormat format) {
+        return tableName + "." + format.getExtension();
     }
 
     boolean containsTick(int tick) {

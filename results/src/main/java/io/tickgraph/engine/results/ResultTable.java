@@ -23,6 +23,9 @@ interface ResultTable {
     /** Returns whether the rows of {@code selection} can depend on the output of {@code firstTick..lastTick}. */
     boolean dependsOnTicks(ResultSelection selection, int firstTick, int lastTick);
 
+    /** Returns the earliest end of a run that gives the same rows of {@code selection} as an end in {@code lastTick}. */
+    int findLastSourceTick(ResultSelection selection, int lastTick);
+
     /** Ticks ascend. Those without output may be skipped. */
     void appendTick(int tick, RowList rows, RowSink sink) throws IOException;
 

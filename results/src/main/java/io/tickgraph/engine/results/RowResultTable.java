@@ -38,6 +38,11 @@ record RowResultTable(RowTable table, IdDictionary ids) implements ResultTable {
     }
 
     @Override
+    public int findLastSourceTick(ResultSelection selection, int lastTick) {
+        return Math.min(lastTick, selection.lastTick());
+    }
+
+    @Override
     public void appendTick(int tick, RowList rows, RowSink sink) throws IOException {
         sink.acceptRows(tick, rows, hasIdColumn() ? 0 : 1);
     }

@@ -13,13 +13,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Writes the id and the state fields of every vertex, ascending by id. Text ids are ordered by their bytes. */
 public final class StateFile {
     private static final int PROGRESS_INTERVAL_VALUE_COUNT = 1 << 20;
+    private static final Pattern FILE_NAME = Pattern.compile("state-(\\d{1,18})\\.(csv|parquet)");
 
     private StateFile() {}
+
+    public static String formatFileName(int tick) {
+        return "state-" + tick + ".csv";
+    }
+
+    /** Returns T if {@code fileName} is {@code state-T.csv} or {@code state-T.parquet}. */
+    public static Optional<Long> parseTick(String fileName) {
+        return Optional.of(FILE_NAME.matcher(fileName))
+                .filter(Matcher::matches)
+                .map(match -> Long.valueOf(match.group(1)));
+    }
 
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
     public static void writeViews(Path file, List<Field> fields, List<? extends StateView> views, IdDictionary ids)

@@ -4,8 +4,10 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.ResultSchema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Writes {@code ticks.csv}. Until {@link ResultDirectory#commitResults}, the rows are in {@code ticks.csv.partial}. */
@@ -15,7 +17,7 @@ public final class TicksWriter implements AutoCloseable {
     private final PendingFile file;
     private final List<TableColumn> columns;
     private final CsvWriter csv;
-    private final int counterCount;
+    private final Map<String, Integer> counterIndexesByName = new HashMap<>();
     private final DateColumn dates;
     private final int firstTick;
     private int nextTick;
@@ -48,11 +50,25 @@ public final class TicksWriter implements AutoCloseable {
                         counterNames.stream().map(TableColumn::ofLong))
                 .toList());
         csv = new CsvWriter(file.getPartialPath(), TableColumn.listNames(columns));
-        counterCount = counterNames.size();
+        counterNames.forEach(name -> counterIndexesByName.put(name, counterIndexesByName.size()));
+    }
+
+    /** Appends a tick that a model with {@code schema} executed. A counter that a fork adds is 0 in its parent's ticks. */
+    public void writeTick(int tick, long digest, ResultSchema schema, long[] counters) throws IOException {
+        long[] aligned = new long[counterIndexesByName.size()];
+        for (int index = 0; index < counters.length; index++) {
+            Integer alignedIndex =
+                    counterIndexesByName.get(schema.counters().get(index).name());
+            if (alignedIndex != null) {
+                aligned[alignedIndex] = counters[index];
+            }
+        }
+        writeTick(tick, digest, aligned);
     }
 
     /** Appends a row. Ticks are consecutive. */
     public void writeTick(int tick, long digest, long[] counters) throws IOException {
+        int counterCount = counterIndexesByName.size();
         if (tick != nextTick || counters.length != counterCount) {
             throw new IllegalArgumentException("Expected tick=" + nextTick + " with " + counterCount
                     + " counters, found tick=" + tick + " with " + counters.length);

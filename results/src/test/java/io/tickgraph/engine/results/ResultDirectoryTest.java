@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResultDirectoryTest {
+    private static final RunDetails DETAILS = RunDetails.describeLocalRun("baseline", "ann", "audit", List.of());
+
     @TempDir
     Path directory;
 
@@ -61,17 +63,17 @@ class ResultDirectoryTest {
 
         writeResults(fork, 0, "b.csv");
 
-        assertEquals(List.of("b.csv", "manifest.json", "observed.csv", "ticks.csv"), listFileNames());
+        assertEquals(List.of("b.csv", "manifest.json", "observed.csv", "run.json", "ticks.csv"), listFileNames());
     }
 
     @Test
     void keepsTablesOfTheSameRunOnlyForTheSameTicks() throws IOException {
         writeResults(fork, 0, "a.csv");
         writeResults(fork, 0, "b.csv");
-        assertEquals(List.of("a.csv", "b.csv", "manifest.json", "ticks.csv"), listFileNames());
+        assertEquals(List.of("a.csv", "b.csv", "manifest.json", "run.json", "ticks.csv"), listFileNames());
 
         writeResults(fork, 1, "c.csv");
-        assertEquals(List.of("c.csv", "manifest.json", "ticks.csv"), listFileNames());
+        assertEquals(List.of("c.csv", "manifest.json", "run.json", "ticks.csv"), listFileNames());
     }
 
     @Test
@@ -102,13 +104,19 @@ class ResultDirectoryTest {
     }
 
     @Test
+    void refusesToOverwriteAnotherProgramsRunFile() throws IOException {
+        Files.writeString(directory.resolve("run.json"), "{\"run_id\": 1}");
+        assertRefused("run.json is damaged or is not a tickgraph result file", parent);
+    }
+
+    @Test
     void unfinishedCommandExcludesOthersAndChangesNothing() throws IOException {
         writeResults(parent, 0, "a.csv");
-        try (var results = ResultDirectory.open(directory, fork, Set.of("b.csv"))) {
+        try (var results = ResultDirectory.open(directory, fork, DETAILS, Set.of("b.csv"))) {
             Files.createFile(results.getStagingDirectory().resolve("b.csv"));
             assertRefused("Another tickgraph command is writing", parent);
         }
-        assertEquals(List.of("a.csv", "manifest.json", "ticks.csv"), listFileNames());
+        assertEquals(List.of("a.csv", "manifest.json", "run.json", "ticks.csv"), listFileNames());
     }
 
     @Test
@@ -120,7 +128,7 @@ class ResultDirectoryTest {
 
         writeResults(fork, 0, "c.csv");
 
-        assertEquals(List.of("c.csv", "manifest.json", "ticks.csv"), listFileNames());
+        assertEquals(List.of("c.csv", "manifest.json", "run.json", "ticks.csv"), listFileNames());
     }
 
     private void assertRefused(String expectedText, Provenance provenance, String... tableFileNames)
@@ -134,7 +142,7 @@ class ResultDirectoryTest {
     }
 
     private void writeResults(Provenance provenance, int lastTick, String... tableFileNames) throws IOException {
-        try (var results = ResultDirectory.open(directory, provenance, Set.of(tableFileNames));
+        try (var results = ResultDirectory.open(directory, provenance, DETAILS, Set.of(tableFileNames));
                 var ticks = new TicksWriter(directory, List.of())) {
             for (int tick = 0; tick <= lastTick; tick++) {
                 ticks.writeTick(tick, 0, new long[0]);

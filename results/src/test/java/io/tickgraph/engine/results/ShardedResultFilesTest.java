@@ -59,7 +59,13 @@ class ShardedResultFilesTest {
         Path actual = directory.resolve("actual");
         ModelDefinition model;
         try (Graph graph = Graph.open(directory.resolve("graph"))) {
-            ReferenceRun.writeResults(SCENARIO, graph, Set.of(LAST_TICK), expected, _ -> {});
+            ReferenceRun.writeResults(
+                    SCENARIO,
+                    graph,
+                    Set.of(LAST_TICK),
+                    RunDetails.describeLocalRun("", "", "", List.of()),
+                    expected,
+                    _ -> {});
             model = ModelLoader.loadModel(SCENARIO, graph.getManifest(), new byte[0]);
             runShards(graph.getManifest());
         }

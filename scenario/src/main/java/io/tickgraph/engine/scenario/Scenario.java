@@ -150,6 +150,15 @@ public final class Scenario {
                 root, inlinedPaths, modelJar, parent.history.createFork(history.version(), parent.root, tick));
     }
 
+    /** Restores the jar that {@link #toJson} omits. {@link ModelLoader} checks its hash. */
+    public Scenario withModelJar(byte[] content) {
+        return new Scenario(root, inlinedPaths, content.clone(), history);
+    }
+
+    public Scenario withModelJar(Path file) {
+        return withModelJar(ScenarioFiles.readBytes(file, ScenarioFiles.MAX_JAR_BYTES));
+    }
+
     public long getSeed() {
         return seed;
     }
