@@ -80,9 +80,10 @@
             </goals>
             <configuration>
               <target>
-                <exec executable="git" dir="${project.basedir}/.." failifexecutionfails="false"
+                <exec executable="sh" dir="${project.basedir}/.." failifexecutionfails="false"
                       outputproperty="commit" errorproperty="git.errors">
-                  <arg line="--git-dir=.git describe --always --dirty --abbrev=40 --exclude=*"/>
+                  <arg value="-c"/>
+                  <arg value="git --git-dir=.git describe --always --dirty --abbrev=40 --exclude='*' || true"/>
                 </exec>
                 <property name="commit" value=""/>
                 <echo file="${project.build.outputDirectory}/io/tickgraph/engine/results/commit.txt" message="${commit}"/>
