@@ -8,7 +8,7 @@ public final class CpuShare implements TaskSubmitter {
     private final TaskSubmitter lanes;
     private final long weight;
 
-    /** A task for {@link Environment.Lane#COMPUTE}. Those of one share start in submission order. */
+    /** A task for {@link Environment.Lane#COMPUTE}. */
     public record Task<T>(CpuShare share, Callable<T> work) implements Callable<T> {
         @Override
         public T call() throws Exception {

@@ -57,7 +57,7 @@ public interface Environment extends TaskSubmitter {
 
     /** The kinds of task, each with its own threads or priority. */
     enum Lane {
-        /** Ticks. One thread per core; tasks start in submission order, except across {@link CpuShare}s. */
+        /** Ticks. One thread per core; {@link CpuShare} and {@link TickTask} determine the order. */
         COMPUTE,
         /** Replays that no tick waits for. One thread per core, at the priority of {@link #BACKGROUND}. */
         BACKGROUND_COMPUTE,

@@ -21,7 +21,6 @@ import io.tickgraph.protocol.worker.execution.ProcessAssignment;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
 import io.tickgraph.protocol.worker.execution.SnapshotWriter;
-import io.tickgraph.protocol.worker.execution.TickTasks;
 import io.tickgraph.protocol.worker.execution.Topologies;
 import io.tickgraph.protocol.worker.execution.VerificationQueue;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
@@ -56,7 +55,6 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final ShardLoader loader;
     private final PeerMonitor peers;
     private final TickExchange exchange;
-    private final TickTasks tickTasks;
     private final LogSender logSender;
     private final LogFollower logFollower;
     private final VerificationQueue verifications;
@@ -97,7 +95,6 @@ final class WorkerRun implements ReplicaStore.Listener {
                 run, topologies, store.getDirectory(), services.memory(), heap, generation.resources(), processes, use);
         loader = createLoader.apply(MemoryBudget.Use.MEMBER);
         ShardLoader replayLoader = createLoader.apply(MemoryBudget.Use.LOCAL_REPLAY);
-        tickTasks = new TickTasks(scope);
         peers = new PeerMonitor(scope);
         exchange = new TickExchange(
                 scope,
@@ -149,7 +146,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         switch (order) {
             case Order.Placement placement when session.acceptPlacement(placement) -> applyPlacement(previous);
             case Order.PlacementChange change when session.acceptPlacementChange(change) -> applyPlacement(previous);
-            case Order.Release release -> tickTasks.collectTasks(() -> exchange.handleRelease(release));
+            case Order.Release release -> exchange.handleRelease(release);
             case Order.Poll poll -> handlePoll(poll);
             case Order.JobRequest request -> jobs.handleRequest(request);
             case Order.FlipBit flip
@@ -164,8 +161,8 @@ final class WorkerRun implements ReplicaStore.Listener {
             scope.send(address, new PeerMessage.Acknowledgement(run.generation()));
         }
         switch (message) {
-            case PeerMessage.Batches batches -> tickTasks.collectTasks(() -> exchange.handleBatches(address, batches));
-            case PeerMessage.Bundle bundle -> tickTasks.collectTasks(() -> exchange.handleBundle(address, bundle));
+            case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
+            case PeerMessage.Bundle bundle -> exchange.handleBundle(address, bundle);
             case PeerMessage.FetchBatches fetch -> exchange.handleFetch(address, fetch);
             case PeerMessage.RerouteFrame request -> exchange.handleReroute(address, request);
             case PeerMessage.Subscribe subscribe -> logSender.handleSubscribe(address, subscribe);
@@ -371,7 +368,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     }
 
     private ShardRunner createRunner(ShardLoader shardLoader, int shard) {
-        return new ShardRunner(scope, session, store, shardLoader, exchange, tickTasks, verifications, shard);
+        return new ShardRunner(scope, session, store, shardLoader, exchange, verifications, shard);
     }
 
     private ShardRunner getRunner(int shard) {

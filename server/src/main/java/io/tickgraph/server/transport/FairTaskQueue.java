@@ -1,17 +1,21 @@
 package io.tickgraph.server.transport;
 
 import io.tickgraph.protocol.CpuShare;
-import java.util.ArrayDeque;
+import io.tickgraph.protocol.TickTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 
-/** Orders tasks so that a run with long ticks does not delay each tick of another run by one of its own. Thread-safe. */
+/**
+ * Orders the compute tasks: by each run's weighted CPU time, so that a run with long ticks does not delay each tick of another
+ * by one of its own, and within a run as {@link TickTask} specifies. Thread-safe.
+ */
 final class FairTaskQueue {
     private final LongSupplier clock;
     private final Map<CpuShare, Account> accounts = new WeakHashMap<>();
@@ -20,9 +24,19 @@ final class FairTaskQueue {
     /** That of the account that was served last. An idle account starts from it, so it saves no credit. */
     private double virtualTime;
 
+    private long taskCount;
+
+    private record QueuedTask(int tick, long expectedNanos, long index, Runnable execution) {
+        static final Comparator<QueuedTask> ORDER = Comparator.comparingInt(QueuedTask::tick)
+                .thenComparingLong(task -> -task.expectedNanos())
+                .thenComparingLong(QueuedTask::index);
+    }
+
     private static final class Account {
         final long weight;
-        final Deque<Runnable> tasks = new ArrayDeque<>();
+        final Queue<QueuedTask> tasks = new PriorityQueue<>(QueuedTask.ORDER);
+        /** Of the last {@link TickTask}. Any other task queues behind the work for that tick. */
+        int lastTick;
 
         /** The nanoseconds used, divided by the weight. */
         double virtualTime;
@@ -36,13 +50,18 @@ final class FairTaskQueue {
         this.clock = clock;
     }
 
-    synchronized void addTask(CpuShare share, Runnable task) {
-        Account account = accounts.computeIfAbsent(share, Account::new);
+    synchronized void addTask(CpuShare.Task<?> task, Runnable execution) {
+        Account account = accounts.computeIfAbsent(task.share(), Account::new);
         if (account.tasks.isEmpty()) {
             account.virtualTime = Math.max(account.virtualTime, virtualTime);
             waitingAccounts.add(account);
         }
-        account.tasks.add(task);
+        long expectedNanos = 0;
+        if (task.work() instanceof TickTask<?> tickTask) {
+            account.lastTick = tickTask.tick();
+            expectedNanos = tickTask.expectedNanos();
+        }
+        account.tasks.add(new QueuedTask(account.lastTick, expectedNanos, taskCount++, execution));
     }
 
     /** Must be called once after each {@link #addTask}. */
@@ -52,7 +71,7 @@ final class FairTaskQueue {
         synchronized (this) {
             account = Collections.min(waitingAccounts, Comparator.comparingDouble(waiting -> waiting.virtualTime));
             virtualTime = Math.max(virtualTime, account.virtualTime);
-            task = account.tasks.remove();
+            task = account.tasks.remove().execution();
             if (account.tasks.isEmpty()) {
                 waitingAccounts.remove(account);
             }

@@ -53,9 +53,10 @@ final class LaneExecutors implements AutoCloseable {
         return pool;
     }
 
-    void executeFairly(CpuShare share, Runnable task) {
-        fairTasks.addTask(share, task);
-        computePool.execute(fairTasks::runNextTask);
+    /** Queues {@code task}, and returns the action that gives it a thread. */
+    Runnable enqueueTask(CpuShare.Task<?> task, Runnable execution) {
+        fairTasks.addTask(task, execution);
+        return () -> computePool.execute(fairTasks::runNextTask);
     }
 
     void executeTask(Lane lane, Runnable task) {

@@ -7,6 +7,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class NodeLoop implements Executor, AutoCloseable {
                     1, new DefaultThreadFactory("event-loop"), EpollIoHandler.newFactory())
             .next();
     private final Consumer<String> terminator;
+    private final Queue<Runnable> deferredActions = new ArrayDeque<>();
     private volatile boolean isStopped;
 
     NodeLoop(Consumer<String> terminator) {
@@ -49,11 +52,16 @@ final class NodeLoop implements Executor, AutoCloseable {
         }
     }
 
+    /** Runs {@code action} as soon as the current callback has returned; the caller is in that callback. */
+    void executeAfterCallback(Runnable action) {
+        deferredActions.add(action);
+    }
+
     /** Runs {@code callback} now; the caller is on the loop. */
     void runGuarded(Runnable callback) {
         try {
-            if (!isStopped) {
-                callback.run();
+            for (Runnable next = callback; next != null && !isStopped; next = deferredActions.poll()) {
+                next.run();
             }
         } catch (RuntimeException | Error failure) {
             halt("Uncaught exception on the event loop", failure);

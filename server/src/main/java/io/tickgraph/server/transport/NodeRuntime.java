@@ -170,7 +170,8 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             }
         };
         if (task instanceof CpuShare.Task<T> sharedTask) {
-            executors.executeFairly(sharedTask.share(), execution);
+            // An idle thread would otherwise take the first task of a release instead of the longest.
+            loop.executeAfterCallback(executors.enqueueTask(sharedTask, execution));
         } else {
             executors.executeTask(lane, execution);
         }

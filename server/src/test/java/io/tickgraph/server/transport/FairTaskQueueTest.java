@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskSubmitter;
+import io.tickgraph.protocol.TickTask;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,9 +31,39 @@ class FairTaskQueueTest {
         assertEquals("BBaBBaBBa", runTasks(9));
     }
 
+    @Test
+    void releasedTickOvertakesQueuedEarlyWork() {
+        CpuShare share = createShare(1);
+        addTickTask(share, "a", 8, 2);
+        addTickTask(share, "b", 8, 2);
+        addTickTask(share, "c", 7, 1);
+        assertEquals("cab", runTasks(3));
+    }
+
+    @Test
+    void startsLongestShardFirst() {
+        CpuShare share = createShare(1);
+        IntStream.of(2, 4, 1, 3).forEach(nanos -> addTickTask(share, Integer.toString(nanos), 1, nanos));
+        assertEquals("4321", runTasks(4));
+    }
+
+    @Test
+    void otherTaskRunsAfterTheCurrentTickAndBeforeTheNext() {
+        CpuShare share = createShare(1);
+        addTickTask(share, "a", 7, 1);
+        addTasks(share, "b", 1, 1);
+        addTickTask(share, "c", 8, 1);
+        assertEquals("abc", runTasks(3));
+    }
+
+    private void addTickTask(CpuShare share, String name, int tick, long expectedNanos) {
+        queue.addTask(
+                new CpuShare.Task<>(share, new TickTask<>(tick, expectedNanos, () -> name)), () -> order.append(name));
+    }
+
     private void addTasks(CpuShare share, String name, int taskCount, long durationNanos) {
         IntStream.range(0, taskCount)
-                .forEach(_ -> queue.addTask(share, () -> {
+                .forEach(_ -> queue.addTask(new CpuShare.Task<>(share, () -> name), () -> {
                     order.append(name);
                     nowNanos += durationNanos;
                 }));

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment.Lane;
+import io.tickgraph.protocol.TickTask;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -51,6 +53,22 @@ class NodeRuntimeTest {
             for (Object expected : List.of("first", failure, "last")) {
                 assertEquals(expected, awaitNext(results));
             }
+        }
+    }
+
+    /** A task that waits for the heap of an earlier one would deadlock if it delayed that task's callback. */
+    @Test
+    void ordersAllTickTasksOfOneCallbackAndDeliversEachResultAtOnce() throws Exception {
+        try (var node = new RecordingNode(false)) {
+            BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+            var longResult = new CompletableFuture<String>();
+            var share = new CpuShare(node.runtime, 1);
+            node.runtime.execute(() -> {
+                share.submit(Lane.COMPUTE, new TickTask<>(1, 1, longResult::get), results::add, results::add);
+                node.runtime.pauseTask(50_000_000);
+                share.submit(Lane.COMPUTE, new TickTask<>(1, 2, () -> "long"), longResult::complete, results::add);
+            });
+            assertEquals("long", awaitNext(results));
         }
     }
 

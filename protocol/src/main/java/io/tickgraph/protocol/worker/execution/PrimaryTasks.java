@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TickTask;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -20,7 +21,6 @@ final class PrimaryTasks {
     private final Environment environment;
     private final ReplicaStore store;
     private final TickSource ticks;
-    private final TickTasks tickTasks;
     private final VerificationQueue verifications;
     private final ExecutorSlot slot;
     private final ShardFaults faults;
@@ -37,7 +37,6 @@ final class PrimaryTasks {
             ReplicaStore store,
             ShardLoader loader,
             TickSource ticks,
-            TickTasks tickTasks,
             VerificationQueue verifications,
             ExecutorSlot slot,
             ShardFaults faults,
@@ -45,7 +44,6 @@ final class PrimaryTasks {
         this.environment = environment;
         this.store = store;
         this.ticks = ticks;
-        this.tickTasks = tickTasks;
         this.verifications = verifications;
         this.slot = slot;
         this.faults = faults;
@@ -121,8 +119,11 @@ final class PrimaryTasks {
     }
 
     private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
-        return (task, onSuccess, onFailure) -> tickTasks.addTask(
-                loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
+        return (task, onSuccess, onFailure) -> environment.submit(
+                Environment.Lane.COMPUTE,
+                new TickTask<>(loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task),
+                onSuccess,
+                onFailure);
     }
 
     private void runEarlyWork(LoadedShard loaded) {

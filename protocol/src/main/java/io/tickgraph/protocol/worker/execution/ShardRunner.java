@@ -59,7 +59,6 @@ public final class ShardRunner {
             ReplicaStore store,
             ShardLoader loader,
             TickSource ticks,
-            TickTasks tickTasks,
             VerificationQueue verifications,
             int shard) {
         this.environment = environment;
@@ -73,8 +72,7 @@ public final class ShardRunner {
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(
                 coordinator, store, loader.topologies, shard, run.spec().replaysAll());
-        primaryTasks =
-                new PrimaryTasks(environment, store, loader, ticks, tickTasks, verifications, slot, faults, shard);
+        primaryTasks = new PrimaryTasks(environment, store, loader, ticks, verifications, slot, faults, shard);
     }
 
     public @Nullable LoadedShard findLoaded() {
