@@ -7,7 +7,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * The intervals and timeouts of a worker.
  *
  * @param verificationIntervalNanos between two verifications of a primary's state, after which its records leave
- * @param maxDeferralNanos for which records and captures wait for the end of a tick
+ * @param maxDeferralNanos for which captures wait for the end of a tick
  * @param logSyncIntervalNanos the least mean time between two writes of the log
  * @param segmentAgeNanos after which the log continues in a new segment
  * @param resendIntervalNanos the unit of the timeouts of requests to peers

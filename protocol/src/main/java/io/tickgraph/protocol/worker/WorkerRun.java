@@ -105,7 +105,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 settings.minRelayWorkerCount(),
                 this::findLoaded,
                 this::advanceRunner,
-                this::startBackgroundWork);
+                this::handleTickEnd);
         logSender = new LogSender(scope, run, session, store, transfers);
         logFollower = new LogFollower(scope, run, session, store, peers);
         verifications = new VerificationQueue(
@@ -181,7 +181,9 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     @Override
     public void handleAppend(int shard) {
-        logSender.handleAppend(shard);
+        if (session.getPlacement().isSource(shard)) {
+            verifications.handleAppend();
+        }
         advanceRunner(shard);
         localReplays.handleAppend(shard);
     }
@@ -333,8 +335,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 localReplays.findReproducedTick(shard));
     }
 
-    private void startBackgroundWork() {
-        logSender.sendDeferredRecords();
+    private void handleTickEnd() {
         verifications.handleTickEnd();
     }
 

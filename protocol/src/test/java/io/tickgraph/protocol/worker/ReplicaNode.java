@@ -125,7 +125,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
 
     @Override
     public void handleAppend(int shard) {
-        sender.handleAppend(shard);
+        environment.schedule(0, sender::sendPendingRecords);
     }
 
     @Override

@@ -57,23 +57,6 @@ class ReplicationTest {
     }
 
     @Test
-    void defersRecordsUntilEndOfTickOrTimeout() {
-        subscribeFollower();
-        source.appendTicks(0, 0);
-        source.environment.runFor(30);
-        deliverRecords();
-        assertLastTick(-1);
-        source.sender.sendDeferredRecords();
-        source.appendTicks(1, 1);
-        source.environment.runFor(30);
-        deliverRecords();
-        assertLastTick(0);
-        source.environment.runFor(10);
-        deliverRecords();
-        assertLastTick(1);
-    }
-
-    @Test
     void waitsForSpaceInSendQueue() {
         subscribeFollower();
         source.environment.queuedBytes = 64 << 20;

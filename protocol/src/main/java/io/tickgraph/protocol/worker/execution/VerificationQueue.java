@@ -8,7 +8,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Has each primary verify its state once per interval, which releases its log records. All do so in the same tick, so that
- * their records for one follower form one message. See journal/background-traffic.md.
+ * their records for one follower form one message, which leaves behind the frames of the next tick and shares their packets.
+ * See journal/background-traffic.md.
  */
 public final class VerificationQueue {
     private final Environment environment;
@@ -23,6 +24,7 @@ public final class VerificationQueue {
     private final BitSet urgentShards = new BitSet();
     private long lastRoundNanos;
     private long lastTickNanos;
+    private boolean hasUnsentRecords;
     private boolean isTimerSet;
 
     public VerificationQueue(
@@ -39,13 +41,20 @@ public final class VerificationQueue {
         lastRoundNanos = lastTickNanos;
     }
 
-    /** Starts a round if this tick's end is the nearest to the end of the interval. */
+    /** Sends the appended records, and starts a round if this tick's end is the nearest to the end of the interval. */
     public void handleTickEnd() {
+        sendAppendedRecords();
         long elapsedNanos = environment.getNanos() - lastTickNanos;
         lastTickNanos += elapsedNanos;
         if (lastTickNanos - lastRoundNanos >= intervalNanos - elapsedNanos / 2) {
             startRound();
         }
+    }
+
+    /** Called when a log that this worker sends to followers has a new record. */
+    public void handleAppend() {
+        hasUnsentRecords = true;
+        setTimer(intervalNanos / 2);
     }
 
     /** Returns whether {@code shard}, which has executed a tick, should verify it without waiting for a round. */
@@ -55,7 +64,7 @@ public final class VerificationQueue {
             return true;
         }
         waitingShards.add(shard);
-        setTimer();
+        setTimer(intervalNanos / 2);
         return false;
     }
 
@@ -74,16 +83,27 @@ public final class VerificationQueue {
         }
     }
 
-    /** The timer starts a round when ticks have stopped. */
-    private void setTimer() {
-        if (!isTimerSet && !waitingShards.isEmpty()) {
+    private void sendAppendedRecords() {
+        if (hasUnsentRecords) {
+            hasUnsentRecords = false;
+            sendRecords.run();
+        }
+    }
+
+    /** The timer replaces the end of a tick when there has been none for half an interval. */
+    private void setTimer(long delayNanos) {
+        if (!isTimerSet && (hasUnsentRecords || !waitingShards.isEmpty())) {
             isTimerSet = true;
-            environment.schedule(intervalNanos / 2, () -> {
+            environment.schedule(delayNanos, () -> {
                 isTimerSet = false;
-                if (environment.getNanos() - lastTickNanos >= intervalNanos / 2) {
-                    startRound();
+                long remainingNanos = lastTickNanos + intervalNanos / 2 - environment.getNanos();
+                if (remainingNanos <= 0) {
+                    sendAppendedRecords();
+                    if (environment.getNanos() - lastRoundNanos >= intervalNanos) {
+                        startRound();
+                    }
                 }
-                setTimer();
+                setTimer(remainingNanos > 0 ? remainingNanos : intervalNanos / 2);
             });
         }
     }

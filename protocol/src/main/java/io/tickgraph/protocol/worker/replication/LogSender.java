@@ -45,9 +45,6 @@ public final class LogSender {
     private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
     private OptionalLong sendDeadlineNanos = OptionalLong.empty();
 
-    /** Present while appended records wait for the end of a tick. */
-    private OptionalLong deferralStartNanos = OptionalLong.empty();
-
     /** The records that are being read from disk, which no send queue counts yet. */
     private long readingBytes;
 
@@ -123,27 +120,6 @@ public final class LogSender {
                 subscription.checkpointTick = tick;
                 offerCheckpoint(followers.get(index).getKey(), shard);
             }
-        }
-    }
-
-    /** Defers the record until this worker has passed on the frames of a tick; see journal/background-traffic.md. */
-    public void handleAppend(int shard) {
-        if (deferralStartNanos.isEmpty() && coordinator.getPlacement().isSource(shard)) {
-            var startNanos = OptionalLong.of(environment.getNanos());
-            deferralStartNanos = startNanos;
-            environment.schedule(timing.maxDeferralNanos(), () -> {
-                if (deferralStartNanos.equals(startNanos)) {
-                    sendDeferredRecords();
-                }
-            });
-        }
-    }
-
-    /** Called behind the frames of a tick, whose packets the records then share. */
-    public void sendDeferredRecords() {
-        if (deferralStartNanos.isPresent()) {
-            deferralStartNanos = OptionalLong.empty();
-            sendPendingRecords();
         }
     }
 

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 class VerificationQueueTest {
     private final ScriptedEnvironment environment = new ScriptedEnvironment();
     private final List<Integer> requestedShards = new ArrayList<>();
+    private int sendCount;
     private final VerificationQueue queue =
-            new VerificationQueue(environment, requestedShards::add, _ -> false, () -> {});
+            new VerificationQueue(environment, requestedShards::add, _ -> false, () -> sendCount++);
 
     @Test
     void verifiesAllShardsTogetherOncePerInterval() {
@@ -24,6 +25,22 @@ class VerificationQueueTest {
             assertEquals(tick % 10 == 9 ? List.of(0, 1, 2) : List.of(), requestedShards);
             requestedShards.clear();
         }
+    }
+
+    @Test
+    void defersRecordsUntilEndOfTickOrTimeout() {
+        queue.handleAppend();
+        environment.runFor(30);
+        assertEquals(0, sendCount);
+        queue.handleTickEnd();
+        queue.handleAppend();
+        environment.runFor(49);
+        assertEquals(1, sendCount);
+        environment.runFor(1);
+        assertEquals(2, sendCount);
+        queue.handleTickEnd();
+        environment.runFor(1000);
+        assertEquals(2, sendCount);
     }
 
     @Test
