@@ -13,11 +13,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the heavy flows of a process in its own queues, where other runs can overtake them, instead of those of sockets,
- * links and the receiver's event loop.
+ * Decides which stream of a process is written next. It keeps the heavy flows in the process's own queues, where other runs can
+ * overtake them, instead of those of sockets, links and the receiver's event loop.
  *
  * <p>All heavy flows to all peers share one window of unacknowledged bytes, in which runs get equal shares. As in LEDBAT
  * (RFC 6817), the window follows a target for the queueing delay. Light flows bypass it, and nothing is paced unless this
@@ -59,7 +60,7 @@ final class Pacer {
     /** That of the run that was served last. An idle run starts from it, so it saves no credit. */
     private long virtualBytes;
 
-    private long chunkCount;
+    private long writeCount;
 
     /** The path to one peer. */
     interface Link {
@@ -104,6 +105,19 @@ final class Pacer {
         activeRunCount = runs.size() - (runs.containsKey(Message.NO_RUN_ID) ? 1 : 0);
         boolean isLinkShared = activeRunCount > 1 || nowNanos - pacingRequestedUntilNanos < 0;
         runs.values().forEach(run -> run.classifyFlows(isLinkShared, nowNanos));
+    }
+
+    /** Fills {@code target} with the control frames of {@code queue}, and then with the frames of its unpaced streams. */
+    void writeUnpacedFrames(SendQueue queue, ByteBuf target) {
+        queue.writeControlFrames(target);
+        while (target.writableBytes() > Frames.HEADER_BYTES) {
+            SendQueue.Stream stream = selectStream(queue, flow -> !flow.isPaced());
+            if (stream == null) {
+                return;
+            }
+            stream.lastWriteIndex = ++writeCount;
+            queue.writeFrame(stream, target, target.writableBytes());
+        }
     }
 
     /** Writes a bounded amount of paced data. Returns whether the window permits more. */
@@ -156,11 +170,20 @@ final class Pacer {
         Candidate selected = null;
         for (Link link : links) {
             if (link.isWritable() && !link.getChunks().isStalled(nowNanos)) {
-                for (SendQueue.Stream stream : link.getQueue().getStreams()) {
-                    if (stream.flow.isPaced() && (selected == null || precedes(stream, selected.stream()))) {
-                        selected = new Candidate(link, stream);
-                    }
+                SendQueue.Stream stream = selectStream(link.getQueue(), RunTraffic.Flow::isPaced);
+                if (stream != null && (selected == null || precedes(stream, selected.stream()))) {
+                    selected = new Candidate(link, stream);
                 }
+            }
+        }
+        return selected;
+    }
+
+    private SendQueue.@Nullable Stream selectStream(SendQueue queue, Predicate<RunTraffic.Flow> isEligible) {
+        SendQueue.Stream selected = null;
+        for (SendQueue.Stream stream : queue.getStreams()) {
+            if (isEligible.test(stream.flow) && (selected == null || precedes(stream, selected))) {
+                selected = stream;
             }
         }
         return selected;
@@ -168,13 +191,14 @@ final class Pacer {
 
     /** Orders by the run's share, then by traffic class, and then in rotation. */
     private boolean precedes(SendQueue.Stream stream, SendQueue.Stream other) {
-        int order = Long.compare(getStartBytes(stream.flow.run), getStartBytes(other.flow.run));
+        int order = Long.compare(getStartBytes(stream.flow), getStartBytes(other.flow));
         order = order != 0 ? order : stream.flow.priority.compareTo(other.flow.priority);
-        return order != 0 ? order < 0 : stream.lastChunkIndex < other.lastChunkIndex;
+        return order != 0 ? order < 0 : stream.lastWriteIndex < other.lastWriteIndex;
     }
 
-    private long getStartBytes(RunTraffic run) {
-        return Math.max(virtualBytes, run.virtualBytes);
+    /** Unpaced flows are not charged to their run. */
+    private long getStartBytes(RunTraffic.Flow flow) {
+        return flow.isPaced() ? Math.max(virtualBytes, flow.run.virtualBytes) : 0;
     }
 
     private int writeChunk(Link link, SendQueue.Stream stream) {
@@ -182,9 +206,9 @@ final class Pacer {
         long nominalBytes = (long) (windowBytes * CHUNK_DURATION_NANOS / roundTripNanos);
         int chunkBytes =
                 (int) Math.min(stream.getQueuedBytes(), Math.clamp(nominalBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
-        virtualBytes = getStartBytes(stream.flow.run);
+        virtualBytes = getStartBytes(stream.flow);
         stream.flow.run.virtualBytes = virtualBytes + chunkBytes;
-        stream.lastChunkIndex = ++chunkCount;
+        stream.lastWriteIndex = ++writeCount;
         unacknowledgedLinks.add(link);
         int sequenceNumber = link.getChunks().addChunk(chunkBytes, nanoClock.getAsLong());
         link.writeFrames(chunkBytes + Frames.HEADER_BYTES, buffer -> {

@@ -171,7 +171,7 @@ final class Peer implements Pacer.Link {
 
     private void writeUnpacedFrames(long maxBytes) {
         if (maxBytes > 0) {
-            writeFrames((int) Math.min(maxBytes, MAX_WRITE_BYTES), queue::writeUnpacedFrames);
+            writeFrames((int) Math.min(maxBytes, MAX_WRITE_BYTES), buffer -> pacer.writeUnpacedFrames(queue, buffer));
         }
     }
 

@@ -12,17 +12,16 @@ import java.util.Queue;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded messages that wait for one peer, in one stream per run and traffic class. Their large arrays are copied once,
- * into the socket's buffer. Unpaced streams leave in the order of their classes; the {@link Pacer} selects among the others.
+ * into the socket's buffer. The {@link Pacer} selects the stream to write.
  */
 final class SendQueue {
     private final LongFunction<RunTraffic> runs;
     private final Queue<Long> controlFrames = new ArrayDeque<>();
 
-    /** Only the streams that have messages, the least recently written first. */
+    /** Only the streams that have messages. */
     private final List<Stream> streams = new ArrayList<>();
 
     private final BitSet streamIndexes = new BitSet();
@@ -32,8 +31,8 @@ final class SendQueue {
     static final class Stream {
         final RunTraffic.Flow flow;
 
-        /** The {@link Pacer}'s number of the last chunk. */
-        long lastChunkIndex;
+        /** The {@link Pacer}'s number of the last write. */
+        long lastWriteIndex;
 
         private final int index;
         private final Queue<QueuedMessage> messages = new ArrayDeque<>(2);
@@ -132,19 +131,13 @@ final class SendQueue {
         stream.addQueuedBytes(message.computeFramedBytes());
     }
 
-    /** Fills {@code target} with control frames, and then with the frames of unpaced streams. */
-    void writeUnpacedFrames(ByteBuf target) {
+    void writeControlFrames(ByteBuf target) {
         while (!controlFrames.isEmpty() && target.writableBytes() >= Frames.HEADER_BYTES) {
             long frame = controlFrames.remove();
             target.writeLong(frame);
             if (Frames.getType(frame) == Frames.Type.ABORT) {
                 streamIndexes.clear(Frames.getArgument(frame));
             }
-        }
-        for (Stream stream = selectUnpacedStream();
-                stream != null && target.writableBytes() > Frames.HEADER_BYTES;
-                stream = selectUnpacedStream()) {
-            writeFrame(stream, target, target.writableBytes());
         }
     }
 
@@ -216,18 +209,7 @@ final class SendQueue {
         streamIndexes.clear(stream.index);
     }
 
-    private @Nullable Stream selectUnpacedStream() {
-        Stream selected = null;
-        for (Stream stream : streams) {
-            if (!stream.flow.isPaced()
-                    && (selected == null || stream.flow.priority.compareTo(selected.flow.priority) < 0)) {
-                selected = stream;
-            }
-        }
-        return selected;
-    }
-
-    private void writeFrame(Stream stream, ByteBuf target, int maxFrameBytes) {
+    void writeFrame(Stream stream, ByteBuf target, int maxFrameBytes) {
         QueuedMessage message = stream.messages.element();
         long previousBytes = message.computeFramedBytes();
         int payloadBytes = (int) Math.min(
@@ -250,9 +232,6 @@ final class SendQueue {
         }
         if (stream.messages.isEmpty()) {
             removeStream(stream);
-        } else {
-            streams.remove(stream);
-            streams.add(stream);
         }
     }
 }

@@ -61,7 +61,7 @@ class FramesTest {
         assertEquals(0, queue.getQueuedBytesForRun(2));
         addMessage(queue, Payload.generate(priority, 2, 1, 100));
         pacer.classifyTraffic();
-        queue.writeUnpacedFrames(buffer);
+        pacer.writeUnpacedFrames(queue, buffer);
         readStream(ByteBufUtil.getBytes(buffer), 1000);
         assertEquals(List.of(2L), received.stream().map(Payload::runId).toList());
         assertEquals(queue.getQueuedBytes(), queue.getQueuedBytesForRun(1));
@@ -80,9 +80,9 @@ class FramesTest {
         // This message starts before the frame that aborts the discarded one.
         addMessage(queue, Payload.generate(Priority.BATCH, 2, 2, 200_000));
         queue.writeStream(queue.getStreams().getFirst(), buffer, 1000);
-        queue.writeUnpacedFrames(buffer);
+        pacer.writeUnpacedFrames(queue, buffer);
         addMessage(queue, Payload.generate(Priority.BATCH, 2, 3, 200_000));
-        queue.writeUnpacedFrames(buffer);
+        pacer.writeUnpacedFrames(queue, buffer);
         readStream(ByteBufUtil.getBytes(buffer), 1000);
         assertEquals(
                 List.of(2, 3),
@@ -129,7 +129,7 @@ class FramesTest {
                         queue,
                         Payload.generate(priority, 1 + sequence % runCount, sequence, random.nextInt(maxMessageBytes)));
             }
-            queue.writeUnpacedFrames(buffer.clear());
+            pacer.writeUnpacedFrames(queue, buffer.clear());
             stream.writeBytes(ByteBufUtil.getBytes(buffer));
         }
         return stream.toByteArray();
