@@ -1,5 +1,7 @@
 package io.tickgraph.protocol;
 
+import java.util.Set;
+
 /**
  * The effects available to a state machine. Production and simulation implement it, so both run the same protocol code.
  *
@@ -46,6 +48,9 @@ public interface Environment extends TaskSubmitter {
 
     /** Drops the queued batches, log records and checkpoint chunks of {@code runId}. */
     default void discardMessages(long runId) {}
+
+    /** Until the next call, the compute tasks of {@code runIds} are pre-empted by others, and their heavy traffic is rate-limited. */
+    default void setDeprioritizedRuns(Set<Long> runIds) {}
 
     /** Returns lanes whose tasks may block indefinitely without occupying another's threads. Idle threads end by themselves. */
     default TaskSubmitter createSeparateLanes() {

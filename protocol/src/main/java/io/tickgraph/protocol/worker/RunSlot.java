@@ -39,6 +39,7 @@ final class RunSlot {
     private final WorkerServices services;
     private final long runId;
     private final Runnable onDeleted;
+    private @Nullable CpuShare cpuShare;
     private State state = new Closed();
     private Order.@Nullable Descriptor descriptor;
     private String coordinatorAddress = "";
@@ -104,6 +105,10 @@ final class RunSlot {
                 && message.run().equals(generation.description().generation())) {
             run.handlePeerMessage(address, message);
         }
+    }
+
+    Optional<CpuShare> findCpuShare() {
+        return Optional.ofNullable(cpuShare);
     }
 
     List<ShardProgram> getPrograms() {
@@ -207,8 +212,9 @@ final class RunSlot {
     private void openGeneration(Order.Descriptor order) {
         WorkerSettings settings = services.settings();
         Environment environment = services.environment();
-        var cpuShare = new CpuShare(
+        cpuShare = new CpuShare(
                 order.spec().modelJar().isPresent() ? environment.createSeparateLanes() : environment,
+                runId,
                 Math.max(MIN_CPU_WEIGHT_BYTES, order.spec().getRequiredMemoryBytes()));
         var scope = new TaskScope(environment, cpuShare, runId);
         var generation = new Generation(

@@ -41,6 +41,7 @@ public final class Worker implements Node {
     private final SequenceWitness witness;
     private final GenerationWorker generation;
     private final Map<Long, RunSlot> runs = new TreeMap<>();
+    private final RunPrecedence precedence = new RunPrecedence();
     private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
     private long freeDiskBytes;
     private Map<Long, Long> diskBytesByRun = Map.of();
@@ -113,7 +114,12 @@ public final class Worker implements Node {
                 slot.handlePeerMessage(senderAddress, peerMessage);
             }
         } else if (message instanceof Order order && isStarted) {
-            getSlot(order.run().runId()).handleOrder(senderAddress, order);
+            RunSlot slot = getSlot(order.run().runId());
+            slot.handleOrder(senderAddress, order);
+            if (order instanceof Order.Descriptor) {
+                slot.findCpuShare().ifPresent(precedence::addRun);
+                environment.setDeprioritizedRuns(precedence.listDeprioritizedRuns());
+            }
         } else if (message instanceof GenerationMessage.Request request && isStarted) {
             generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
@@ -124,6 +130,11 @@ public final class Worker implements Node {
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
                     .forEach(runId -> getSlot(runId).deleteRun());
+            precedence.setRuns(reply.activeRunIds().stream()
+                    .filter(runs::containsKey)
+                    .flatMap(runId -> getSlot(runId).findCpuShare().stream())
+                    .toList());
+            environment.setDeprioritizedRuns(precedence.listDeprioritizedRuns());
             runs.forEach((runId, slot) -> {
                 int rank = reply.activeRunIds().indexOf(runId);
                 slot.getPrograms().forEach(program -> program.setProcessRank(rank < 0 ? Integer.MAX_VALUE : rank));

@@ -14,15 +14,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The connections to one child process. Each is served by a thread with the priority and CPU of the worker's thread that
  * uses it, so a call switches threads on one CPU instead of waking another. Thread-safe.
  */
 final class ConnectionPool implements AutoCloseable {
-    /** A tenth of the CPU share of another run's thread. */
-    private static final int OVERDUE_NICE_INCREMENT = 10;
-
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final DataOutputStream childInput;
@@ -101,9 +99,14 @@ final class ConnectionPool implements AutoCloseable {
                 connection.startCpuMillis = cpuMillis;
             } else if (cpuMillis - connection.startCpuMillis >= maxCpuMillis) {
                 connection.isOverdue = true;
-                ThreadScheduling.lowerPriority(connection.childThreadId, OVERDUE_NICE_INCREMENT);
+                ThreadScheduling.DEPRIORITIZED.applyPriority(connection.childThreadId);
             }
         }
+    }
+
+    synchronized boolean hasChildThread(int threadId) {
+        return Stream.concat(idleConnections.stream(), busyConnections.stream())
+                .anyMatch(connection -> connection.childThreadId == threadId);
     }
 
     /** A call that transfers a stream is not overdue. */
@@ -182,6 +185,8 @@ final class ConnectionPool implements AutoCloseable {
         var channel = new MessageChannel<>(listener.accept(), Request.CODEC, Reply.CODEC);
         try {
             if (channel.receiveMessage() instanceof Reply.Connected connected && connected.token() == token) {
+                // The thread may have inherited the priority of a deprioritized process.
+                scheduling.applyPriority(connected.threadId());
                 return new Connection(channel, scheduling, connected.threadId());
             }
             throw new IOException("Another process connected to " + path);

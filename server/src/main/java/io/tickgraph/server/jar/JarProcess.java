@@ -31,8 +31,6 @@ final class JarProcess {
 
     private static final long MAX_UNRESERVED_REPLY_BYTES = 1 << 20;
 
-    private static final ThreadScheduling DEFAULT_SCHEDULING = new ThreadScheduling(0, -1);
-
     private static final int SIGKILL_STATUS = 137;
 
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
@@ -46,6 +44,7 @@ final class JarProcess {
     private final Process process;
     private final ProcessOutput output;
     private final ConnectionPool connections;
+    private final ProcessPriority priority;
     private final AtomicReference<@Nullable Crash> kill = new AtomicReference<>();
 
     /** Until then, the child has executed no code of the model. */
@@ -73,6 +72,7 @@ final class JarProcess {
         process = new ProcessBuilder(command).redirectErrorStream(true).start();
         output = new ProcessOutput(process, outputLog);
         connections = new ConnectionPool(process.getOutputStream(), socketDirectory);
+        priority = new ProcessPriority(getProcPath("task"), connections::hasChildThread);
         var _ = process.onExit().thenRun(connections::close);
         try {
             // If the machine runs out of memory, the kernel then kills a child before any worker.
@@ -89,9 +89,10 @@ final class JarProcess {
      * @throws MessageChannel.DisconnectedException if the process has ended
      */
     Reply executeRequest(Request request, InputStream input, OutputStream target) throws IOException {
+        ThreadScheduling processScheduling = priority.recordCall(ThreadScheduling.getCurrent());
         // Every shard waits for the program, even if a background thread happens to load it.
         ConnectionPool.Connection connection = acquireConnection(
-                request instanceof Request.LoadProgram ? DEFAULT_SCHEDULING : ThreadScheduling.getCurrent());
+                request instanceof Request.LoadProgram ? processScheduling : ThreadScheduling.getCurrent());
         boolean isComplete = false;
         try {
             connection.channel.sendMessage(request);

@@ -16,12 +16,15 @@ final class LaneExecutors implements AutoCloseable {
     private static final int LOG_THREAD_COUNT = 8;
     private static final int DISK_THREAD_COUNT = 12;
     /** Lets the event loop preempt busy compute threads; measured in journal/thread-priorities.md. */
-    private static final int COMPUTE_NICE_INCREMENT = 5;
+    static final int COMPUTE_NICE_INCREMENT = 5;
     /** Half of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
     static final int DISK_NICE_INCREMENT = 8;
 
     /** A twelfth of a compute thread's CPU share. */
     private static final int BACKGROUND_NICE_INCREMENT = 16;
+
+    /** For the compute tasks of deprioritized runs. No other lane has this value, so it identifies them. */
+    static final int DEPRIORITIZED_NICE_INCREMENT = 17;
 
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
@@ -29,7 +32,9 @@ final class LaneExecutors implements AutoCloseable {
     private static final Duration IDLE_COMPUTE_THREAD_TIMEOUT = Duration.ofSeconds(8);
 
     private final FairTaskQueue fairTasks = new FairTaskQueue(System::nanoTime);
+    private final FairTaskQueue deprioritizedTasks = new FairTaskQueue(System::nanoTime);
     private final ComputePool computePool;
+    private final ComputePool deprioritizedPool;
     private final ComputePool backgroundComputePool;
     private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
     private final ExecutorService diskPool;
@@ -39,6 +44,8 @@ final class LaneExecutors implements AutoCloseable {
     LaneExecutors(int computeThreadCount) {
         int[] cpus = ThreadScheduling.selectCpus(computeThreadCount);
         computePool = new ComputePool("compute-", cpus, COMPUTE_NICE_INCREMENT, IDLE_COMPUTE_THREAD_TIMEOUT);
+        deprioritizedPool =
+                new ComputePool("low-compute-", cpus, DEPRIORITIZED_NICE_INCREMENT, IDLE_COMPUTE_THREAD_TIMEOUT);
         backgroundComputePool =
                 new ComputePool("replay-", cpus, BACKGROUND_NICE_INCREMENT, IDLE_COMPUTE_THREAD_TIMEOUT);
         diskPool = createElasticPool(
@@ -54,9 +61,11 @@ final class LaneExecutors implements AutoCloseable {
     }
 
     /** Queues {@code task}, and returns the action that gives it a thread. */
-    Runnable enqueueTask(CpuShare.Task<?> task, Runnable execution) {
-        fairTasks.addTask(task, execution);
-        return () -> computePool.execute(fairTasks::runNextTask);
+    Runnable enqueueTask(CpuShare.Task<?> task, boolean isDeprioritized, Runnable execution) {
+        FairTaskQueue queue = isDeprioritized ? deprioritizedTasks : fairTasks;
+        ComputePool pool = isDeprioritized ? deprioritizedPool : computePool;
+        queue.addTask(task, execution);
+        return () -> pool.execute(queue::runNextTask);
     }
 
     void executeTask(Lane lane, Runnable task) {
@@ -72,7 +81,8 @@ final class LaneExecutors implements AutoCloseable {
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {
-        List<ExecutorService> pools = List.of(computePool, backgroundComputePool, logPool, diskPool, backgroundPool);
+        List<ExecutorService> pools =
+                List.of(computePool, deprioritizedPool, backgroundComputePool, logPool, diskPool, backgroundPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService pool : pools) {

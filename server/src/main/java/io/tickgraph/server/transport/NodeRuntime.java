@@ -36,6 +36,7 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Sockets sockets;
     private final Transport transport;
+    private Set<Long> deprioritizedRunIds = Set.of();
 
     /**
      * The settings of one process.
@@ -134,6 +135,12 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public void setDeprioritizedRuns(Set<Long> runIds) {
+        deprioritizedRunIds = runIds;
+        transport.setRateLimitedRuns(runIds);
+    }
+
+    @Override
     public void discardMessages(long runId) {
         transport.discardMessages(runId);
     }
@@ -170,8 +177,10 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             }
         };
         if (task instanceof CpuShare.Task<T> sharedTask) {
+            boolean isDeprioritized =
+                    deprioritizedRunIds.contains(sharedTask.share().getRunId());
             // An idle thread would otherwise take the first task of a release instead of the longest.
-            loop.executeAfterCallback(executors.enqueueTask(sharedTask, execution));
+            loop.executeAfterCallback(executors.enqueueTask(sharedTask, isDeprioritized, execution));
         } else {
             executors.executeTask(lane, execution);
         }

@@ -46,6 +46,9 @@ final class Pacer {
     /** The largest relative change of the window in one round trip. */
     private static final double WINDOW_GAIN = 0.25;
 
+    /** The unused part of the rate limit that may be sent later, which covers the lateness of timers. */
+    private static final long MAX_CREDIT_NANOS = TARGET_DELAY_NANOS;
+
     private final LongSupplier nanoClock;
     private final Map<Long, RunTraffic> runs = new HashMap<>();
     private final Set<Link> unacknowledgedLinks = new LinkedHashSet<>();
@@ -53,6 +56,7 @@ final class Pacer {
     private int activeRunCount;
     private double windowBytes = MIN_WINDOW_BYTES;
     private boolean isWindowLimited;
+    private boolean isRateLimited;
 
     /** Of the last sample, and at most the target. */
     private long queueDelayNanos;
@@ -61,6 +65,10 @@ final class Pacer {
     private long virtualBytes;
 
     private long writeCount;
+    private Set<Long> rateLimitedRunIds = Set.of();
+    private long limitBytesPerSecond;
+    /** The earliest time for the next chunk of a rate-limited run. */
+    private long limitedUntilNanos;
 
     /** The path to one peer. */
     interface Link {
@@ -79,6 +87,20 @@ final class Pacer {
     Pacer(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         pacingRequestedUntilNanos = nanoClock.getAsLong();
+        limitedUntilNanos = pacingRequestedUntilNanos;
+    }
+
+    /** Limits the paced flows of all {@code runIds} together to {@code bytesPerSecond}, and lifts the limit of other runs. */
+    void setRateLimit(Set<Long> runIds, long bytesPerSecond) {
+        rateLimitedRunIds = runIds;
+        limitBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the delay of the next {@link #writeChunks} after one that returned false. */
+    long computePollDelayNanos() {
+        return isRateLimited
+                ? Math.clamp(limitedUntilNanos - nanoClock.getAsLong(), 0, POLL_INTERVAL_NANOS)
+                : POLL_INTERVAL_NANOS;
     }
 
     RunTraffic getRun(long runId) {
@@ -125,6 +147,7 @@ final class Pacer {
         long nowNanos = nanoClock.getAsLong();
         for (int writtenBytes = 0; writtenBytes < MAX_CHUNK_BYTES; ) {
             isWindowLimited = countWindowBytes(nowNanos) >= windowBytes;
+            isRateLimited = nowNanos - limitedUntilNanos < 0;
             Candidate candidate = isWindowLimited ? null : selectCandidate(links, nowNanos);
             if (candidate == null) {
                 return false;
@@ -170,7 +193,9 @@ final class Pacer {
         Candidate selected = null;
         for (Link link : links) {
             if (link.isWritable() && !link.getChunks().isStalled(nowNanos)) {
-                SendQueue.Stream stream = selectStream(link.getQueue(), RunTraffic.Flow::isPaced);
+                SendQueue.Stream stream = selectStream(
+                        link.getQueue(),
+                        flow -> flow.isPaced() && !(isRateLimited && rateLimitedRunIds.contains(flow.run.runId)));
                 if (stream != null && (selected == null || precedes(stream, selected.stream()))) {
                     selected = new Candidate(link, stream);
                 }
@@ -209,6 +234,11 @@ final class Pacer {
         virtualBytes = getStartBytes(stream.flow);
         stream.flow.run.virtualBytes = virtualBytes + chunkBytes;
         stream.lastWriteIndex = ++writeCount;
+        if (rateLimitedRunIds.contains(stream.flow.run.runId)) {
+            long nowNanos = nanoClock.getAsLong();
+            long creditNanos = Math.min(nowNanos - limitedUntilNanos, MAX_CREDIT_NANOS);
+            limitedUntilNanos = nowNanos - creditNanos + SECONDS.toNanos(chunkBytes) / limitBytesPerSecond;
+        }
         unacknowledgedLinks.add(link);
         int sequenceNumber = link.getChunks().addChunk(chunkBytes, nanoClock.getAsLong());
         link.writeFrames(chunkBytes + Frames.HEADER_BYTES, buffer -> {

@@ -16,7 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,7 @@ public final class SlackScheduler {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlackScheduler.class);
     private static final Pattern BACKGROUND_THREAD_NAME =
-            Pattern.compile("C[12] Compiler|G1 (Conc|Main|Refine)|background-|replay-|disk-");
+            Pattern.compile("C[12] Compiler|G1 (Conc|Main|Refine)|low-compute-|background-|replay-|disk-");
     private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
     private static final int SAMPLES_PER_THREAD_SCAN = 4;
@@ -81,12 +81,10 @@ public final class SlackScheduler {
         });
     }
 
-    static boolean canLeaveIdlePolicy() throws InterruptedException {
-        var result = new AtomicBoolean();
-        Thread.ofPlatform()
-                .start(() -> result.set(trySetPolicy(0, SCHED_IDLE) && trySetPolicy(0, SCHED_OTHER)))
+    static boolean canLeaveIdlePolicy() {
+        return CompletableFuture.supplyAsync(
+                        () -> trySetPolicy(0, SCHED_IDLE) && trySetPolicy(0, SCHED_OTHER), Thread.ofPlatform()::start)
                 .join();
-        return result.get();
     }
 
     void updateThreads(double slackFraction) throws IOException {

@@ -23,12 +23,24 @@ import java.util.stream.IntStream;
 public record ThreadScheduling(int niceIncrement, int cpu) {
     static final int ANY_CPU = -1;
 
+    public static final ThreadScheduling DEFAULT = new ThreadScheduling(0, ANY_CPU);
+    public static final ThreadScheduling DEPRIORITIZED =
+            new ThreadScheduling(LaneExecutors.DEPRIORITIZED_NICE_INCREMENT, ANY_CPU);
+
     private static final int MASK_WORD_COUNT = 16;
     private static final int PRIO_PROCESS = 0;
     private static final FunctionDescriptor AFFINITY_SIGNATURE =
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-    private static final ThreadLocal<ThreadScheduling> CURRENT =
-            ThreadLocal.withInitial(() -> new ThreadScheduling(0, ANY_CPU));
+    private static final ThreadLocal<ThreadScheduling> CURRENT = ThreadLocal.withInitial(() -> DEFAULT);
+
+    /** Initialized on first use. Linux has one permission for leaving the idle policy and for returning to a nice value. */
+    private static final class Permission {
+        static final boolean CAN_RAISE_PRIORITY = CLibrary.IS_LINUX && SlackScheduler.canLeaveIdlePolicy();
+    }
+
+    public static boolean canRaisePriority() {
+        return Permission.CAN_RAISE_PRIORITY;
+    }
 
     /** Returns what was last applied to the calling thread. */
     public static ThreadScheduling getCurrent() {
@@ -38,6 +50,29 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
     /** Returns whether this is the priority of checkpoints, background replays or disk work. */
     public boolean isBackground() {
         return niceIncrement >= LaneExecutors.DISK_NICE_INCREMENT;
+    }
+
+    public boolean isCompute() {
+        return niceIncrement == LaneExecutors.COMPUTE_NICE_INCREMENT || isDeprioritized();
+    }
+
+    public boolean isDeprioritized() {
+        return niceIncrement == LaneExecutors.DEPRIORITIZED_NICE_INCREMENT;
+    }
+
+    /** Sets the nice value of a thread, which may belong to a child process, relative to that of this process's first thread. */
+    public void applyPriority(int kernelThreadId) {
+        if (kernelThreadId != 0) {
+            int processId = (int) ProcessHandle.current().pid();
+            int nice = (int) CLibrary.callFunction(
+                    "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, processId);
+            CLibrary.callFunction(
+                    "setpriority",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                    PRIO_PROCESS,
+                    kernelThreadId,
+                    nice + niceIncrement);
+        }
     }
 
     public void applyToCurrentThread() {
@@ -62,20 +97,6 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
                     .toString());
         } catch (IOException _) {
             return 0;
-        }
-    }
-
-    /** Adds {@code increment} to the nice value of a thread, which may belong to a child process. */
-    public static void lowerPriority(int kernelThreadId, int increment) {
-        if (kernelThreadId != 0) {
-            int nice = (int) CLibrary.callFunction(
-                    "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, kernelThreadId);
-            CLibrary.callFunction(
-                    "setpriority",
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-                    PRIO_PROCESS,
-                    kernelThreadId,
-                    nice + increment);
         }
     }
 

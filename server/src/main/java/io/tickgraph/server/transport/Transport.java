@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import javax.net.ssl.SSLHandshakeException;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class Transport {
 
     private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
+    /** Each byte also costs event-loop time, garbage collection and disk writes, which no thread priority can defer. */
+    private static final long LIMIT_BYTES_PER_CORE_SECOND = 8_000_000;
 
     private final ThrottledLogger logger =
             new ThrottledLogger(LoggerFactory.getLogger(Transport.class), System::nanoTime);
@@ -33,14 +36,14 @@ final class Transport {
     private final Sockets sockets;
     private final Channel listener;
     private final String address;
+    private final long limitBytesPerSecond;
     private final Map<String, Peer> peers = new HashMap<>();
     private final Pacer pacer = new Pacer(System::nanoTime);
     private final Set<Peer> unflushedPeers = new LinkedHashSet<>();
     private final SequencedSet<Connection> unauthenticated = new LinkedHashSet<>();
     private @Nullable Node node;
     private boolean isFlushScheduled;
-    private boolean isContinuationScheduled;
-    private boolean isPacerPollScheduled;
+    private OptionalLong flushDeadlineNanos = OptionalLong.empty();
 
     /** Binds the listening socket, which accepts connections after {@link #start}. */
     Transport(NodeLoop loop, NodeRuntime.Options options, RecordCodec<Message> codec, Sockets sockets)
@@ -49,6 +52,7 @@ final class Transport {
         this.codec = codec;
         this.sockets = sockets;
         credentials = options.credentials();
+        limitBytesPerSecond = LIMIT_BYTES_PER_CORE_SECOND * options.computeThreadCount();
         listener = sockets.bindListener(options, this::acceptConnection);
         address = options.host() + ":" + ((InetSocketAddress) listener.localAddress()).getPort();
     }
@@ -88,6 +92,10 @@ final class Transport {
 
     long getQueuedBytesForRun(String peerAddress, long runId) {
         return getPeer(peerAddress).resolveAlias().getQueuedBytesForRun(runId);
+    }
+
+    void setRateLimitedRuns(Set<Long> runIds) {
+        pacer.setRateLimit(runIds, limitBytesPerSecond);
     }
 
     void discardMessages(long runId) {
@@ -165,19 +173,22 @@ final class Transport {
         unflushedPeers.removeIf(peer -> !peer.isWritable() || peer.getQueuedBytes() == 0);
         canContinue |= unflushedPeers.stream().anyMatch(Peer::canWriteUnpacedFrames);
         isFlushScheduled = false;
-        if (canContinue && !isContinuationScheduled) {
-            // Unlike a task, a timer runs only after the loop has polled its sockets, so writes cannot starve reads.
-            isContinuationScheduled = true;
-            loop.schedule(0, () -> {
-                isContinuationScheduled = false;
-                flushPeers();
-            });
-        } else if (!unflushedPeers.isEmpty() && !isPacerPollScheduled) {
-            isPacerPollScheduled = true;
-            loop.schedule(Pacer.POLL_INTERVAL_NANOS, () -> {
-                isPacerPollScheduled = false;
-                List.copyOf(unflushedPeers).forEach(Peer::closeIfUnresponsive);
-                flushPeers();
+        if (canContinue || !unflushedPeers.isEmpty()) {
+            scheduleFlush(canContinue ? 0 : pacer.computePollDelayNanos());
+        }
+    }
+
+    /** Unlike a task, a timer runs only after the loop has polled its sockets, so writes cannot starve reads. */
+    private void scheduleFlush(long delayNanos) {
+        var deadline = OptionalLong.of(System.nanoTime() + delayNanos);
+        if (flushDeadlineNanos.isEmpty() || deadline.getAsLong() - flushDeadlineNanos.getAsLong() < 0) {
+            flushDeadlineNanos = deadline;
+            loop.schedule(delayNanos, () -> {
+                if (flushDeadlineNanos.equals(deadline)) {
+                    flushDeadlineNanos = OptionalLong.empty();
+                    List.copyOf(unflushedPeers).forEach(Peer::closeIfUnresponsive);
+                    flushPeers();
+                }
             });
         }
     }

@@ -83,6 +83,6 @@ class FairTaskQueueTest {
                 throw new UnsupportedOperationException();
             }
         };
-        return new CpuShare(unusedLanes, weight);
+        return new CpuShare(unusedLanes, 1, weight);
     }
 }

@@ -11,7 +11,9 @@ import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.TickTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,13 +64,37 @@ class NodeRuntimeTest {
         try (var node = new RecordingNode(false)) {
             BlockingQueue<Object> results = new LinkedBlockingQueue<>();
             var longResult = new CompletableFuture<String>();
-            var share = new CpuShare(node.runtime, 1);
+            var share = new CpuShare(node.runtime, 1, 1);
             node.runtime.execute(() -> {
                 share.submit(Lane.COMPUTE, new TickTask<>(1, 1, longResult::get), results::add, results::add);
                 node.runtime.pauseTask(50_000_000);
                 share.submit(Lane.COMPUTE, new TickTask<>(1, 2, () -> "long"), longResult::complete, results::add);
             });
             assertEquals("long", awaitNext(results));
+        }
+    }
+
+    @Test
+    void deprioritizedRunOccupiesNoThreadOfOtherRunsUntilItIsRestored() throws Exception {
+        try (var node = new RecordingNode(false)) {
+            BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+            var blocker = new CompletableFuture<String>();
+            var small = new CpuShare(node.runtime, 1, 1);
+            var large = new CpuShare(node.runtime, 2, 4);
+            Callable<Boolean> isDeprioritized =
+                    () -> ThreadScheduling.getCurrent().isDeprioritized();
+            node.runtime.execute(() -> {
+                node.runtime.setDeprioritizedRuns(Set.of(1L));
+                small.submit(Lane.COMPUTE, isDeprioritized, results::add, results::add);
+                small.submit(Lane.COMPUTE, blocker::get, results::add, results::add);
+            });
+            assertEquals(true, awaitNext(results));
+            node.runtime.execute(() -> {
+                large.submit(Lane.COMPUTE, isDeprioritized, results::add, results::add);
+                node.runtime.setDeprioritizedRuns(Set.of());
+                small.submit(Lane.COMPUTE, isDeprioritized, results::add, results::add);
+            });
+            assertEquals(List.of(false, false), List.of(awaitNext(results), awaitNext(results)));
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,34 @@ class PacerTest {
         assertTrue(pacer.recordMessage(lightMessage));
         advanceSeconds(4);
         assertFalse(isPaced(1, Priority.BATCH));
+    }
+
+    @Test
+    void limitedRunsShareOneRateAndLeaveTheLinkToOthers() {
+        addBacklog(3, peers, 100);
+        addBacklog(4, peers, 100);
+        long startBytes = getQueuedBytes(3);
+        pacer.setRateLimit(Set.of(3L, 4L), 500_000);
+        nowNanos += SECONDS.toNanos(60);
+        advanceSeconds(2);
+        assertEquals(500_000, (double) (startBytes - getQueuedBytes(3)), 50_000);
+        assertEquals(500_000, (double) (startBytes - getQueuedBytes(4)), 50_000);
+        assertTrue(pacer.computePollDelayNanos() < Pacer.POLL_INTERVAL_NANOS);
+
+        addBacklog(1, peers, 100);
+        advanceSeconds(1);
+        assertUtilization();
+        assertEquals(1_000_000, (double) (startBytes - getQueuedBytes(3)), 100_000);
+    }
+
+    @Test
+    void runFillsTheLinkAfterItsLimitIsLifted() {
+        addBacklog(1, peers, 100);
+        addBacklog(2, peers, 100);
+        pacer.setRateLimit(Set.of(1L, 2L), 500_000);
+        advanceSeconds(1);
+        pacer.setRateLimit(Set.of(), 500_000);
+        assertUtilization();
     }
 
     private List<SimulatedPeer> createPeers(int peerCount) {
