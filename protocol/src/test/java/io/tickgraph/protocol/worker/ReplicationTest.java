@@ -57,6 +57,18 @@ class ReplicationTest {
     }
 
     @Test
+    void repeatsNoRecordsThatMayStillBeQueued() {
+        subscribeFollower();
+        sendTicks(0, 1);
+        source.environment.queuedBytes = 500_000;
+        source.environment.runFor(600);
+        target.environment.runFor(200);
+        assertEquals(1, deliverSubscriptions());
+        deliverRecords();
+        assertLastTick(-1);
+    }
+
+    @Test
     void waitsForSpaceInSendQueue() {
         subscribeFollower();
         source.environment.queuedBytes = 64 << 20;

@@ -90,7 +90,7 @@ final class Pacer {
         limitedUntilNanos = pacingRequestedUntilNanos;
     }
 
-    /** Limits the paced flows of all {@code runIds} together to {@code bytesPerSecond}, and lifts the limit of other runs. */
+    /** Limits the paced batches and log records of all {@code runIds} together to {@code bytesPerSecond}, and lifts the limit of other runs. */
     void setRateLimit(Set<Long> runIds, long bytesPerSecond) {
         rateLimitedRunIds = runIds;
         limitBytesPerSecond = bytesPerSecond;
@@ -193,9 +193,8 @@ final class Pacer {
         Candidate selected = null;
         for (Link link : links) {
             if (link.isWritable() && !link.getChunks().isStalled(nowNanos)) {
-                SendQueue.Stream stream = selectStream(
-                        link.getQueue(),
-                        flow -> flow.isPaced() && !(isRateLimited && rateLimitedRunIds.contains(flow.run.runId)));
+                SendQueue.Stream stream =
+                        selectStream(link.getQueue(), flow -> flow.isPaced() && !(isRateLimited && hasRateLimit(flow)));
                 if (stream != null && (selected == null || precedes(stream, selected.stream()))) {
                     selected = new Candidate(link, stream);
                 }
@@ -212,6 +211,11 @@ final class Pacer {
             }
         }
         return selected;
+    }
+
+    /** Bulk data has the checkpoint budget instead. It would starve behind the batches, and followers could not truncate their logs. */
+    private boolean hasRateLimit(RunTraffic.Flow flow) {
+        return flow.priority != Priority.BULK && rateLimitedRunIds.contains(flow.run.runId);
     }
 
     /** Orders by the run's share, then by traffic class, and then in rotation. */
@@ -234,7 +238,7 @@ final class Pacer {
         virtualBytes = getStartBytes(stream.flow);
         stream.flow.run.virtualBytes = virtualBytes + chunkBytes;
         stream.lastWriteIndex = ++writeCount;
-        if (rateLimitedRunIds.contains(stream.flow.run.runId)) {
+        if (hasRateLimit(stream.flow)) {
             long nowNanos = nanoClock.getAsLong();
             long creditNanos = Math.min(nowNanos - limitedUntilNanos, MAX_CREDIT_NANOS);
             limitedUntilNanos = nowNanos - creditNanos + SECONDS.toNanos(chunkBytes) / limitBytesPerSecond;

@@ -80,7 +80,10 @@ final class Peer implements Pacer.Link {
     }
 
     /** Returns whether a message of {@code priority}, of any size, is queued rather than dropped. */
-    boolean hasCapacity(Priority priority) {
+    boolean hasCapacity(Priority priority, long runId) {
+        if (priority == Priority.BULK && queue.getQueuedBytes(priority, runId) < MAX_STALLED_BYTES) {
+            return true; // The duplicates of one run must not stop the checkpoint downloads of another.
+        }
         long queuedBytes = queue.getQueuedBytes(priority);
         long limitBytes = priority == Priority.BULK ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES;
         return queuedBytes < MAX_STALLED_BYTES || (queuedBytes < limitBytes && computeStallNanos() < STALL_NANOS);

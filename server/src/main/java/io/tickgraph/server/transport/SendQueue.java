@@ -103,6 +103,10 @@ final class SendQueue {
         return sumQueuedBytes(flow -> flow.priority == priority);
     }
 
+    long getQueuedBytes(Priority priority, long runId) {
+        return sumQueuedBytes(flow -> flow.priority == priority && flow.run.runId == runId);
+    }
+
     /** Returns {@link #getQueuedBytes()} without bulk data and the flows of other runs, which this run overtakes. */
     long getQueuedBytesForRun(long runId) {
         return sumQueuedBytes(

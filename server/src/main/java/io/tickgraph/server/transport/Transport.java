@@ -82,7 +82,7 @@ final class Transport {
         Peer peer = getPeer(peerAddress).resolveAlias();
         if (peer.getAddress().equals(address)) {
             loop.execute(() -> getNode().handleMessage(address, message));
-        } else if (peer.hasCapacity(message.getPriority())) {
+        } else if (peer.hasCapacity(message.getPriority(), message.getRunId())) {
             pacer.recordMessage(message);
             peer.enqueueMessage(message.getPriority(), message.getRunId(), codec.encodeSegments(message));
         } else {

@@ -171,6 +171,16 @@ class PacerTest {
     }
 
     @Test
+    void checkpointOfLimitedRunDoesNotWaitForItsBatches() {
+        addBacklog(1, peers, 100);
+        addBacklog(2, peers, 100);
+        pacer.setRateLimit(Set.of(1L, 2L), 500_000);
+        peers.getFirst().queue.addMessage(Priority.BULK, 1, List.of(ByteBuffer.wrap(MEGABYTE)));
+        advanceSeconds(1);
+        assertEquals(0, peers.getFirst().queue.getQueuedBytes(Priority.BULK));
+    }
+
+    @Test
     void runFillsTheLinkAfterItsLimitIsLifted() {
         addBacklog(1, peers, 100);
         addBacklog(2, peers, 100);

@@ -229,6 +229,21 @@ class TransportTest {
         }
     }
 
+    @Test
+    void acceptsBulkDataOfOneRunBehindTheFullQueueOfAnother() throws Exception {
+        try (var sender = new RecordingNode(false);
+                var receiver = new RecordingNode(false)) {
+            exchangeMessage(sender, receiver);
+            var chunk = Payload.generate(Priority.BULK, 1, 0, 512 << 10);
+            sender.runtime.execute(() -> {
+                IntStream.range(0, 300).forEach(_ -> sender.runtime.send(receiver.address, chunk));
+                sender.runtime.send(receiver.address, Payload.generate(Priority.BULK, 2, 0, 1000));
+                sender.runtime.discardMessages(1);
+            });
+            assertEquals(2, awaitNext(receiver.messages).runId());
+        }
+    }
+
     private static void exchangeMessage(RecordingNode sender, RecordingNode receiver) throws InterruptedException {
         sender.sendMessage(receiver.address, 0);
         assertEquals(0, awaitNext(receiver.messages).sequence());

@@ -31,6 +31,9 @@ public final class LogSender {
     private static final long MAX_QUEUED_BYTES = 8L << 20;
     private static final long MAX_MESSAGE_BYTES = 2L << 20;
     private static final long MAX_THROTTLED_MESSAGE_BYTES = 128L << 10;
+    /** A longer queue may still hold the records that a follower asks for. A shorter one may hold only control messages. */
+    private static final long MAX_RESEND_QUEUED_BYTES = 16L << 10;
+
     private static final long MIN_SEND_DELAY_NANOS = 2 * MILLISECOND_NANOS;
 
     /** A throttled follower receives this many records in the time of one tick, so it always converges. */
@@ -157,7 +160,7 @@ public final class LogSender {
                 || cursor.isRestart()
                 || (!existing.isReading
                         && nowNanos - existing.sendNanos > timing.getPeerTimeoutNanos()
-                        && environment.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
+                        && environment.getQueuedBytes(address) < MAX_RESEND_QUEUED_BYTES)) {
             subscriptions.put(
                     shard,
                     new Subscription(
