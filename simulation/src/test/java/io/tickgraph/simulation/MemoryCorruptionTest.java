@@ -14,6 +14,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -81,29 +82,40 @@ class MemoryCorruptionTest {
         }
     }
 
-    /** A position hashes the globals of all earlier ticks, so the final positions reveal any wrong input. */
-    @Test
-    void discardsTicksLoggedWithGlobalsOfUnverifiedResult() {
+    /**
+     * A position hashes the globals of all earlier ticks, so the final positions reveal any wrong input. With {@code
+     * blocksVerification}, the other shards always log a later tick before the restart; without it, in about one seed of four.
+     */
+    @ParameterizedTest(name = "blocksVerification={0}")
+    @ValueSource(booleans = {false, true})
+    void discardsTicksLoggedWithGlobalsOfUnverifiedResult(boolean blocksVerification) {
         List<Frontier.Shard> expectedShards;
         try (var script = new ScriptedRun(0, EPIDEMIC_VARIANT, 1)) {
             expectedShards = computeFinalShards(script);
         }
-        int discardCount = 0;
         for (long seed = 0; seed < 8; seed++) {
             try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 1)) {
                 script.runUntilTick(20);
                 script.cluster.engine.miscountingShard = 1;
+                var mayBlock = new AtomicBoolean(blocksVerification);
+                script.cluster.workers.getFirst().blocksTask =
+                        () -> script.cluster.engine.hasDetectedMiscount && mayBlock.getAndSet(false);
                 script.runUntil("the failed verification", () -> script.cluster.engine.hasDetectedMiscount);
+                if (blocksVerification) {
+                    script.runFor(SECOND_NANOS / 2);
+                }
                 // The restart loses the fault before it is reported. Other shards may have logged later ticks.
                 script.cluster.getHosts().forEach(Host::kill);
                 script.cluster.getHosts().forEach(Host::start);
 
                 assertEquals(expectedShards, computeFinalShards(script), "seed=" + seed);
                 script.finishRuns();
-                discardCount += script.getRun(1).progress().discards().size();
+                assertFalse(
+                        blocksVerification
+                                && script.getRun(1).progress().discards().isEmpty(),
+                        "No tick with wrong globals was discarded, seed=" + seed);
             }
         }
-        assertTrue(discardCount > 0, "No seed logged a tick with wrong globals");
     }
 
     @Test
