@@ -62,3 +62,5 @@ One million people, three alternating runs on a machine with a load of 74 to 119
 | 16 | 9.0, 6.9, 8.6 | 9.9, 9.1, 10.1 | 4.5, 4.3, 4.6 | 0.5, 0.4, 0.4 |
 
 The goal of 1.5 times is missed. The executors alone need 2.7 times the CPU time.
+
+`TickTasks` was later merged into the fair queue; see [deprioritized-runs.md](deprioritized-runs.md#fewer-mechanisms).

@@ -73,7 +73,8 @@ ticks/s. With all processes on five cores, such neighbours halved the main run's
 ## On 32 machines
 
 With 7c7ed797, the main job kept 0.49, 0.53 and 0.62 of its rate beside all careless runs ([the figures](../docs/queue.md#measuring)). 0.2.0 had kept
-about 0.02 on other machines. That build also has the changes of admission, so the gain is not the pacer's alone. The remaining loss was not profiled.
+about 0.02 on other machines. That build also has the changes of admission, so the gain is not the pacer's alone. [deprioritized-runs.md](deprioritized-runs.md) has a local profile of the remaining loss,
+and a comparison with and without pacing on fast links.
 
 ## Limits
 
