@@ -73,6 +73,9 @@ final class TrackingEngine implements Engine {
     /** The numbers of the programs that have a process. */
     final BitSet startedPrograms = new BitSet();
 
+    /** The ticks that an executor has executed and then captured. */
+    final BitSet capturedTicks = new BitSet();
+
     int setupTermCount;
     int programCount;
     int stoppedProgramCount;
@@ -171,6 +174,8 @@ final class TrackingEngine implements Engine {
                 lastTick.set((int) arguments[0]);
                 hasDifferentState.set(false);
                 hasBlockedCall |= lastTick.get() == blockedTick && isShardBlocked.test(shard);
+            } else if (methodName.equals("captureState") && lastTick.get() >= 0) {
+                capturedTicks.set(lastTick.get());
             } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
                 hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
             }
