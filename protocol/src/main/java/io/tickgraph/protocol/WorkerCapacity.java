@@ -8,7 +8,8 @@ import java.util.List;
  * @param machineMemoryBytes the memory for executors that all workers of the machine share
  * @param memoryLimitBytes the most of it that this worker may use
  * @param heapBytes the limit of the worker's heap, which holds the signals between shards
- * @param processLimitBytes the limit for the sum of the runs' {@link RunUsage#processBytes}
+ * @param processLimitBytes the limit for the sum of the runs' {@link RunUsage#processBytes}; 0 from the kernel's kill
+ *     of the only run's process beside other runs of the machine until that run is pre-empted
  * @param runs the runs of which this worker holds files or executors
  */
 public record WorkerCapacity(

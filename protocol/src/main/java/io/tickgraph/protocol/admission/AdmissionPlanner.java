@@ -148,7 +148,7 @@ public final class AdmissionPlanner {
                     + ClusterCapacity.formatSize(capacity.measureOutputBytes(run))
                     + ", and the remaining space is kept for other runs. Add workers, delete runs or cancel this one.");
         }
-        return Optional.of("Waiting while a paused run takes the resources that this run has freed.")
+        return Optional.of("Waiting while other runs take the resources that this run has freed.")
                 .filter(_ -> timers.isResumptionDelayed(run));
     }
 

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * The resources that the usable workers of one machine share.
  *
  * @param workerName the worker with the highest memory limit, which is {@code workerMemoryBytes}
+ * @param killedRunIds the runs whose child processes the kernel has killed beside other runs
  */
 record Machine(
         String workerName,
@@ -23,7 +25,9 @@ record Machine(
         long memoryBytes,
         long workerMemoryBytes,
         long freeDiskBytes,
-        Map<Long, Long> diskBytesByRun) {
+        Map<Long, Long> diskBytesByRun,
+        Map<Long, Long> memoryBytesByRun,
+        Set<Long> killedRunIds) {
     /** A few runs fill each other's barrier waits; more only delay the first results. */
     private static final int MIN_SLOT_COUNT = 4;
 
@@ -39,6 +43,11 @@ record Machine(
 
     long getDiskBytes(RunRecord run) {
         return diskBytesByRun.getOrDefault(run.id(), 0L);
+    }
+
+    long getMemoryBytesOfOtherRuns(RunRecord run) {
+        return memoryBytesByRun.values().stream().mapToLong(Long::longValue).sum()
+                - memoryBytesByRun.getOrDefault(run.id(), 0L);
     }
 
     /** Returns the disk that would be free if no run were in progress. */
@@ -66,9 +75,20 @@ record Machine(
                         .mapToLong(WorkerCapacity::freeDiskBytes)
                         .max()
                         .orElseThrow(),
+                sumByRun(capacities, WorkerCapacity.RunUsage::diskBytes),
+                sumByRun(capacities, WorkerCapacity.RunUsage::memoryBytes),
                 capacities.stream()
+                        .filter(capacity -> capacity.processLimitBytes() == 0)
                         .flatMap(capacity -> capacity.runs().stream())
-                        .collect(Collectors.toMap(
-                                WorkerCapacity.RunUsage::runId, WorkerCapacity.RunUsage::diskBytes, Long::sum)));
+                        .filter(usage -> usage.processBytes() > 0)
+                        .map(WorkerCapacity.RunUsage::runId)
+                        .collect(Collectors.toSet()));
+    }
+
+    private static Map<Long, Long> sumByRun(
+            List<WorkerCapacity> capacities, Function<WorkerCapacity.RunUsage, Long> sizeBytes) {
+        return capacities.stream()
+                .flatMap(capacity -> capacity.runs().stream())
+                .collect(Collectors.toMap(WorkerCapacity.RunUsage::runId, sizeBytes, Long::sum));
     }
 }

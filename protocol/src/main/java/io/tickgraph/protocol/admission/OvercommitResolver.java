@@ -52,7 +52,39 @@ public final class OvercommitResolver {
 
     /** The caller must propose the result, because the timers record it. */
     public Optional<Command> planCommand() {
-        return capacity.processes.planSuspensions(state, preemption).or(this::resolveStalls);
+        return capacity.processes
+                .planSuspensions(state, preemption)
+                .or(this::resolveKernelKill)
+                .or(this::resolveStalls);
+    }
+
+    private Optional<Command> resolveKernelKill() {
+        return activeRuns.stream()
+                .flatMap(run -> capacity.machines.stream()
+                        .filter(machine -> machine.killedRunIds().contains(run.id()))
+                        .map(machine -> suspendForKernelKill(run, machine)))
+                .findFirst();
+    }
+
+    /**
+     * Each kill halves the memory that the reservation of {@code run} leaves to other runs. It then pre-empts them or waits
+     * for them like any queued run, until it fits or is alone.
+     */
+    private Command suspendForKernelKill(RunRecord run, Machine machine) {
+        timers.delayResumption(run); // Meanwhile the worker releases the process, and stops reporting this kill.
+        Admission admission = run.submission().admission();
+        long otherBytes = Math.clamp(
+                machine.memoryBytes() - admission.minMachineBytes(), 0, machine.getMemoryBytesOfOtherRuns(run));
+        return new Command.Batch(List.of(
+                new Command.SetAdmission(
+                        run.id(),
+                        run.ownership().epoch(),
+                        admission.raiseMachineBytes(machine.memoryBytes() - otherBytes / 2)),
+                preemption.createSuspension(
+                        run,
+                        Lifecycle.Suspension.EXECUTORS,
+                        "The kernel killed the process of the model jar, because the machine of " + machine.workerName()
+                                + " lacks the memory for it and the other runs")));
     }
 
     private Optional<Command> resolveStalls() {
@@ -124,10 +156,8 @@ public final class OvercommitResolver {
     private Command suspendForDisk(RunRecord run, Lifecycle.Suspension level) {
         timers.delayResumption(run);
         long usedBytes = capacity.measureDiskBytes(run);
-        var admission = new Admission(
-                0,
-                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 5 / 4 / capacity.getCopyCount(run)),
-                run.submission().admission().minProcessBytes());
+        Admission admission =
+                run.submission().admission().raiseDiskBytes(usedBytes * 5 / 4 / capacity.getCopyCount(run));
         String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
                 + " of disk, which exceeds its estimate";
         return new Command.Batch(List.of(

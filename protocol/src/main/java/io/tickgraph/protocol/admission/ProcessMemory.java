@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Divides each worker's limit for the child processes of model jars. No estimate covers a jar's own data, so a reservation
@@ -42,8 +43,32 @@ public final class ProcessMemory {
         }
     }
 
+    /**
+     * Returns the ids of the active runs that compete for the memory of the machine of {@code worker}. Those that it cannot
+     * evict come first, so a jar that is first and the worker's only one has the machine to itself.
+     */
+    public static List<Long> rankRuns(
+            ClusterState state, WorkerCapacity worker, Stream<WorkerCapacity> machineWorkers) {
+        List<Long> jarRunIds = streamActiveRuns(state, worker.runs().stream())
+                .filter(run -> run.getSpec().modelJar().isPresent())
+                .sorted(orderByPrecedence(state))
+                .map(RunRecord::id)
+                .toList();
+        Stream<WorkerCapacity.RunUsage> usages = machineWorkers
+                .flatMap(capacity -> capacity.runs().stream())
+                .filter(usage -> usage.memoryBytes() > 0 || usage.processBytes() > 0);
+        Stream<Long> otherRunIds =
+                streamActiveRuns(state, usages).map(RunRecord::id).filter(id -> !jarRunIds.contains(id));
+        return Stream.concat(otherRunIds.distinct(), jarRunIds.stream()).toList();
+    }
+
+    private static Stream<RunRecord> streamActiveRuns(ClusterState state, Stream<WorkerCapacity.RunUsage> usages) {
+        return usages.flatMap(usage -> state.findRun(usage.runId()).stream())
+                .filter(run -> run.lifecycle().isActive());
+    }
+
     /** Orders runs so that the first keep their processes: by priority and submission, with paused runs last. */
-    public static Comparator<RunRecord> orderByPrecedence(ClusterState state) {
+    private static Comparator<RunRecord> orderByPrecedence(ClusterState state) {
         return Comparator.<RunRecord, Boolean>comparing(run -> run.lifecycle().isPausedByUser())
                 .thenComparingInt(run -> -state.getLabels(run).priority().getRank())
                 // A recovery directly precedes its target, which cannot continue without it.
@@ -107,10 +132,9 @@ public final class ProcessMemory {
             }
             // The process may still have been growing. With a quarter more each time, a run is suspended only a few
             // times.
-            Admission admission = run.submission().admission();
-            long minBytes = Math.max(admission.minProcessBytes(), Collections.max(usedBytes.values()) * 5 / 4);
-            commands.add(new Command.SetAdmission(
-                    run.id(), run.ownership().epoch(), new Admission(0, admission.minDiskBytes(), minBytes)));
+            Admission admission =
+                    run.submission().admission().raiseProcessBytes(Collections.max(usedBytes.values()) * 5 / 4);
+            commands.add(new Command.SetAdmission(run.id(), run.ownership().epoch(), admission));
             commands.add(preemption.createSuspension(
                     run,
                     Lifecycle.Suspension.EXECUTORS,

@@ -57,8 +57,16 @@ final class Reservations {
         if (!hasSlot(run)) {
             return Optional.of("Waiting for CPU: all " + capacity.slotCount + " run slots of the machines are in use.");
         }
-        int poolSize = capacity.getMachineIndexes(run.activity().workerNames()).length;
-        long memoryBytes = capacity.getMemoryDemand(run, Math.max(poolSize, getMinMachineCount(run)));
+        int[] poolIndexes = capacity.getMachineIndexes(run.activity().workerNames());
+        for (int index : poolIndexes) {
+            long minBytes = getMinMachineBytes(run, index);
+            if (minBytes > Math.max(0, freeMemoryBytes[index])) {
+                String resource = "memory on the machine of "
+                        + capacity.machines.get(index).workerName();
+                return Optional.of(formatShortage(resource, minBytes, freeMemoryBytes[index]));
+            }
+        }
+        long memoryBytes = capacity.getMemoryDemand(run, Math.max(poolIndexes.length, getMinMachineCount(run)));
         long availableBytes = getAvailableMemoryBytes(run, memoryBytes);
         int[] allIndexes = IntStream.range(0, freeMemoryBytes.length).toArray();
         if (memoryBytes > availableBytes || !hasMemory(run, allIndexes)) {
@@ -116,17 +124,20 @@ final class Reservations {
                 ? poolIndexes
                 : IntStream.range(0, freeMemoryBytes.length).toArray();
         long unplacedBytes = capacity.getMemoryDemand(run, indexes.length);
+        var placedBytes = new long[freeMemoryBytes.length];
         List<Activity.ShardLayout> layouts = run.activity().shards();
         for (int shard = 0; shard < layouts.size(); shard++) {
             int index = capacity.getMachineIndex(layouts.get(shard).worker());
             if (index >= 0) {
                 freeMemoryBytes[index] -= run.getSpec().memoryBytes()[shard];
+                placedBytes[index] += run.getSpec().memoryBytes()[shard];
                 unplacedBytes -= run.getSpec().memoryBytes()[shard];
             }
         }
         long diskBytes = getDiskDemand(run) * Math.min(indexes.length, capacity.getCopyCount(run));
         for (int index : indexes) {
-            freeMemoryBytes[index] -= unplacedBytes / indexes.length;
+            freeMemoryBytes[index] -=
+                    Math.max(unplacedBytes / indexes.length, getMinMachineBytes(run, index) - placedBytes[index]);
             freeDiskBytes[index] -= Math.max(
                     0, diskBytes / indexes.length - capacity.machines.get(index).getDiskBytes(run));
         }
@@ -136,6 +147,12 @@ final class Reservations {
         if (holdsSlots(run)) {
             usedSlotCount += Math.min(indexes.length, run.getSpec().getShardCount());
         }
+    }
+
+    private long getMinMachineBytes(RunRecord run, int machineIndex) {
+        return Math.min(
+                run.submission().admission().minMachineBytes(),
+                capacity.machines.get(machineIndex).memoryBytes());
     }
 
     /** A paused run keeps its slots until it is pre-empted, because it may resume at any time. */

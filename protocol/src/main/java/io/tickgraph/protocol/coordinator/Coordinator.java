@@ -187,24 +187,21 @@ public final class Coordinator implements Node, ClusterService {
                                 .map(run -> run.lifecycle().isRetired())
                                 .orElse(true))
                 .toList();
-        List<RunRecord> liveRuns = heartbeat.capacity().runs().stream()
+        List<Long> suspendedRunIds = heartbeat.capacity().runs().stream()
                 .flatMap(usage -> state.findRun(usage.runId()).stream())
-                .filter(run -> run.lifecycle().isLive())
-                .sorted(ProcessMemory.orderByPrecedence(state))
+                .filter(run -> run.lifecycle().isLive() && run.lifecycle().isSuspended())
+                .map(RunRecord::id)
                 .toList();
         environment.send(
                 heartbeat.worker().address(),
                 new ClusterMessage.HeartbeatReply(
                         state.sequence(),
                         obsoleteRunIds,
-                        liveRuns.stream()
-                                .filter(run -> run.lifecycle().isSuspended())
-                                .map(RunRecord::id)
-                                .toList(),
-                        liveRuns.stream()
-                                .filter(run -> run.lifecycle().isActive())
-                                .map(RunRecord::id)
-                                .toList(),
+                        suspendedRunIds,
+                        ProcessMemory.rankRuns(
+                                state,
+                                heartbeat.capacity(),
+                                directory.getCapacitiesOn(heartbeat.worker().machine())),
                         directory.countBusyWorkers(heartbeat.worker().machine()),
                         intervalNanos));
     }

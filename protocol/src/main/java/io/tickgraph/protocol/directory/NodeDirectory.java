@@ -116,7 +116,8 @@ public final class NodeDirectory implements LiveNodes {
                 .count();
     }
 
-    private Stream<WorkerCapacity> getCapacitiesOn(String machine) {
+    /** Returns the capacities of the live workers of {@code machine}. */
+    public Stream<WorkerCapacity> getCapacitiesOn(String machine) {
         return workerNamesByMachine.getOrDefault(machine, Set.of()).stream()
                 .flatMap(name -> findWorker(name).stream())
                 .filter(worker -> worker.isLive() && worker.identity().machine().equals(machine))

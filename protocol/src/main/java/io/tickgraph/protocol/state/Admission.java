@@ -6,11 +6,25 @@ package io.tickgraph.protocol.state;
  * @param overtakenRunId the waiting run ahead of which this one was backfilled, and which may pre-empt it; otherwise 0
  * @param minDiskBytes the least reservation for one copy, once the run has exceeded its estimate
  * @param minProcessBytes the least reservation for the process of its model jar on each worker, once that has not fitted
+ * @param minMachineBytes the least reservation of each of its machines' memory, once the kernel has killed that process
  */
-public record Admission(long overtakenRunId, long minDiskBytes, long minProcessBytes) {
-    public static final Admission NONE = new Admission(0, 0, 0);
+public record Admission(long overtakenRunId, long minDiskBytes, long minProcessBytes, long minMachineBytes) {
+    public static final Admission NONE = new Admission(0, 0, 0, 0);
 
     public Admission withOvertakenRunId(long value) {
-        return new Admission(value, minDiskBytes, minProcessBytes);
+        return new Admission(value, minDiskBytes, minProcessBytes, minMachineBytes);
+    }
+
+    /** Like the other methods that raise a reservation, this resets {@code overtakenRunId}. */
+    public Admission raiseDiskBytes(long sizeBytes) {
+        return new Admission(0, Math.max(minDiskBytes, sizeBytes), minProcessBytes, minMachineBytes);
+    }
+
+    public Admission raiseProcessBytes(long sizeBytes) {
+        return new Admission(0, minDiskBytes, Math.max(minProcessBytes, sizeBytes), minMachineBytes);
+    }
+
+    public Admission raiseMachineBytes(long sizeBytes) {
+        return new Admission(0, minDiskBytes, minProcessBytes, Math.max(minMachineBytes, sizeBytes));
     }
 }

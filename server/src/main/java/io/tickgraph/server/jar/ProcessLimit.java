@@ -25,6 +25,9 @@ final class ProcessLimit {
     /** The programs of first executions that have or had a process, and those of second executions. */
     private final List<Set<MemoryAccount>> accountGroups = List.of(new HashSet<>(), new HashSet<>());
 
+    /** Those whose process was killed beside runs without one. The limit is 0 until they are released. */
+    private final Set<MemoryAccount> killedAccounts = new HashSet<>();
+
     private final LongSupplier clock;
     private long reducedBytes;
     private long reductionNanos;
@@ -49,6 +52,9 @@ final class ProcessLimit {
     }
 
     synchronized long getCurrentBytes() {
+        if (!killedAccounts.isEmpty()) {
+            return 0;
+        }
         return clock.getAsLong() - reductionNanos < REDUCTION_DURATION.toNanos() ? reducedBytes : maxBytes;
     }
 
@@ -58,10 +64,11 @@ final class ProcessLimit {
 
     synchronized void releaseAccount(MemoryAccount account) {
         accountGroups.forEach(accounts -> accounts.remove(account));
+        killedAccounts.remove(account);
         account.peakBytes.set(0);
     }
 
-    /** Lowers the limit below the present use. Returns false if only one run has processes, so that this would not help. */
+    /** Lowers the limit below the present use. Returns false if the machine has only one run, so that this would not help. */
     synchronized boolean tryReduce() {
         long usedBytes = accountGroups.stream()
                 .filter(accounts -> accounts.size() > 1)
@@ -71,7 +78,12 @@ final class ProcessLimit {
                 .max()
                 .orElse(0);
         if (usedBytes == 0) {
-            return false;
+            List<MemoryAccount> accounts = accountGroups.stream()
+                    .flatMap(Set::stream)
+                    .filter(MemoryAccount::hasPrecedingRun)
+                    .toList();
+            killedAccounts.addAll(accounts);
+            return !accounts.isEmpty();
         }
         reducedBytes = Math.min(getCurrentBytes(), usedBytes - usedBytes / 8);
         reductionNanos = clock.getAsLong();
