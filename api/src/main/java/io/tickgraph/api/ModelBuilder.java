@@ -2,6 +2,7 @@ package io.tickgraph.api;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link VertexProgram}. Names are unique within their kind.
  */
 public final class ModelBuilder {
+    private static final double DEFAULT_SENDING_FRACTION = 0.1;
+
     private final Parameter parameters;
     private final GraphSchema graph;
     private final long seed;
@@ -43,6 +46,7 @@ public final class ModelBuilder {
 
     private final Set<String> tableColumnNames = new HashSet<>();
     private @Nullable TickCalendar calendar;
+    private ModelDefinition.@Nullable Traffic expectedTraffic;
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
         this.parameters = parameters;
@@ -324,6 +328,32 @@ public final class ModelBuilder {
         return registerDeclaration("signal type", name, signalTypes, factory);
     }
 
+    /**
+     * Describes the model's traffic for the estimate of a run's disk; it changes no result. By default, a tenth of the
+     * vertices are assumed to send the largest payload in every tick.
+     *
+     * @param bytesPerEdge the fraction of the vertices that send in a tick, times one more than their {@code payloadBytes}
+     * @param tickCount how many such ticks it takes until the model is idle, or {@link Integer#MAX_VALUE}
+     */
+    public void setExpectedTraffic(double bytesPerEdge, int tickCount) {
+        if (!(bytesPerEdge >= 0) || tickCount < 1) {
+            throw new InvalidInputException(
+                    "The expected traffic requires bytesPerEdge >= 0 and tickCount >= 1, found bytesPerEdge="
+                            + bytesPerEdge + " and tickCount=" + tickCount);
+        }
+        expectedTraffic = new ModelDefinition.Traffic(bytesPerEdge, tickCount);
+    }
+
+    /** No edge carries more than one signal of each type. */
+    private ModelDefinition.Traffic resolveExpectedTraffic() {
+        IntSummaryStatistics sizes =
+                signalTypes.stream().mapToInt(type -> 1 + type.payloadBytes()).summaryStatistics();
+        return expectedTraffic == null
+                ? new ModelDefinition.Traffic(DEFAULT_SENDING_FRACTION * Math.max(0, sizes.getMax()), Integer.MAX_VALUE)
+                : new ModelDefinition.Traffic(
+                        Math.min(expectedTraffic.bytesPerEdge(), (double) sizes.getSum()), expectedTraffic.tickCount());
+    }
+
     ModelDefinition buildDefinition(VertexProgram program) {
         if (calendar != null && (tableColumnNames.contains("date") || declaredNames.contains("counter 'date'"))) {
             throw new InvalidInputException("With a start date, no counter or output column can be named 'date'");
@@ -352,7 +382,8 @@ public final class ModelBuilder {
                 calendar,
                 List.copyOf(correctedRules),
                 List.copyOf(requiredVertices),
-                parameters.getHistory().version());
+                parameters.getHistory().version(),
+                resolveExpectedTraffic());
     }
 
     private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {

@@ -30,8 +30,12 @@ public record ModelDefinition(
         @Nullable TickCalendar calendar,
         List<String> correctedRules,
         List<RequiredVertex> requiredVertices,
-        int scenarioVersion)
+        int scenarioVersion,
+        Traffic expectedTraffic)
         implements ResultSchema {
+    /** See {@link ModelBuilder#setExpectedTraffic}. */
+    public record Traffic(double bytesPerEdge, int tickCount) {}
+
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);
@@ -58,7 +62,8 @@ public record ModelDefinition(
                 calendar,
                 correctedRules,
                 requiredVertices,
-                scenarioVersion);
+                scenarioVersion,
+                expectedTraffic);
     }
 
     /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */

@@ -7,6 +7,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.RunEstimate;
@@ -37,8 +38,9 @@ public final class EstimateCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = inputs.readScenario();
         GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(inputs.graphDirectory));
-        RunEstimate estimate = RunEstimate.create(
-                graph, RunSpecs.createSpec(new ShardedEngine(), graph, scenario, scenario.getModelJar()));
+        RunSpec spec = RunSpecs.createSpec(new ShardedEngine(), graph, scenario, scenario.getModelJar());
+        Map<String, List<ClusterStatus.Capacity>> machines = cluster.isSpecified() ? readMachines() : Map.of();
+        RunEstimate estimate = RunEstimate.create(graph, spec, machines.size());
         if (printsJson) {
             ClientCommand.printJson(estimate);
             return ExitCode.OK;
@@ -55,21 +57,25 @@ public final class EstimateCommand implements Callable<Integer> {
                 Units.formatBytes(estimate.diskBytesPerCopy() * Submission.FULL_REPLICA_COUNT) + " with 3 replicas, "
                         + Units.formatBytes(estimate.diskBytesPerCopy()) + " with 1; output tables not included");
         if (cluster.isSpecified()) {
-            try (ClusterClient client = cluster.openClient()) {
-                table.addRow("Cluster", describeFreeCapacity(client.getClusterStatus()));
-            }
+            table.addRow("Cluster", describeFreeCapacity(machines));
         }
         System.out.println(table);
         return ExitCode.OK;
     }
 
+    /** Returns the capacities of the undrained workers, by machine. */
+    private Map<String, List<ClusterStatus.Capacity>> readMachines() throws IOException {
+        try (ClusterClient client = cluster.openClient()) {
+            return client.getClusterStatus().workers().stream()
+                    .filter(worker -> !worker.drained())
+                    .collect(Collectors.groupingBy(
+                            ClusterStatus.Worker::machine,
+                            Collectors.mapping(ClusterStatus.Worker::capacity, Collectors.toList())));
+        }
+    }
+
     /** Counts each machine once, since its workers share its memory and disk. */
-    private static String describeFreeCapacity(ClusterStatus status) {
-        Map<String, List<ClusterStatus.Capacity>> machines = status.workers().stream()
-                .filter(worker -> !worker.drained())
-                .collect(Collectors.groupingBy(
-                        ClusterStatus.Worker::machine,
-                        Collectors.mapping(ClusterStatus.Worker::capacity, Collectors.toList())));
+    private static String describeFreeCapacity(Map<String, List<ClusterStatus.Capacity>> machines) {
         long memoryBytes = 0;
         long diskBytes = 0;
         for (List<ClusterStatus.Capacity> workers : machines.values()) {

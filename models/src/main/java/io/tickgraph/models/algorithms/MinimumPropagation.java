@@ -18,14 +18,22 @@ import java.util.function.LongUnaryOperator;
 record MinimumPropagation(
         LongUnaryOperator initialValues, long increment, Field field, SignalType signal, Counter updated)
         implements VertexProgram {
+    private static final int TYPICAL_BROADCAST_COUNT = 3;
+
     static MinimumPropagation declareProgram(
             ModelBuilder builder, Field field, long increment, LongUnaryOperator initialValues) {
+        declareTraffic(builder);
         return new MinimumPropagation(
                 initialValues,
                 increment,
                 field,
                 builder.addSignalType(field.name(), Long.BYTES).buildCombined(Combiner.of(Reduction.MIN)),
                 builder.addCounter("updated"));
+    }
+
+    /** A vertex sends only when its minimum falls, which happens a few times in a run. */
+    static void declareTraffic(ModelBuilder builder) {
+        builder.setExpectedTraffic(1 + Long.BYTES, TYPICAL_BROADCAST_COUNT);
     }
 
     @Override

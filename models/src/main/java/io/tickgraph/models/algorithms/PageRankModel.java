@@ -25,9 +25,11 @@ public final class PageRankModel implements Model {
     @Override
     public VertexProgram configure(ModelBuilder builder) {
         Parameter parameters = builder.getParameters();
+        int iterationCount = parameters.get("iterations").asIntIn(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        builder.setExpectedTraffic(1 + Long.BYTES, Math.max(1, iterationCount));
         return new Program(
                 parameters.get("damping").asDoubleIn(0, 1, 0.85),
-                parameters.get("iterations").asIntIn(0, Integer.MAX_VALUE, Integer.MAX_VALUE),
+                iterationCount,
                 (double) builder.getGraph().vertexCount(),
                 builder.addField("rank", FieldType.DOUBLE),
                 builder.addSignalType("rank", Long.BYTES).buildCombined(Combiner.of(Reduction.SUM)),

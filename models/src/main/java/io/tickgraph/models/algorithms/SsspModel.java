@@ -25,6 +25,7 @@ public final class SsspModel implements Model {
 
     @Override
     public VertexProgram configure(ModelBuilder builder) {
+        MinimumPropagation.declareTraffic(builder);
         // Non-negative doubles have the same order as their bits, so an integer minimum combines them.
         SignalType signal = builder.addSignalType("distance", Long.BYTES)
                 .withEdgeFunction(new PathExtension(

@@ -4,6 +4,7 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 /** A hash chain over the graph: any lost, repeated, early or late signal changes the state digest. */
 public final class SignalAuditModel implements Model {
     private static final int MAX_HISTORY_WORDS = 1 << 20;
+    private static final int ESTIMATE_ITERATION_COUNT = 100;
 
     @Override
     public String getName() {
@@ -31,7 +33,7 @@ public final class SignalAuditModel implements Model {
         var history = new Field[parameters.get("history_words").asIntIn(0, MAX_HISTORY_WORDS, 0)];
         Arrays.setAll(history, index -> builder.addField("history_" + (index + 1), FieldType.UINT64));
         SignalType.Builder signal = builder.addSignalType("value", Long.BYTES);
-        return new Program(
+        var program = new Program(
                 builder.getSeed(),
                 parameters.get("period").asIntIn(1, Integer.MAX_VALUE, 1),
                 parameters.get("stride").asLongIn(1, Long.MAX_VALUE, 1),
@@ -43,6 +45,9 @@ public final class SignalAuditModel implements Model {
                         : signal.buildUncombined(1),
                 builder.addDerivedTimer("emission"),
                 builder.addCounter("updated"));
+        builder.setExpectedTraffic(
+                program.estimateSendingFraction(builder.getGraph()) * (1 + Long.BYTES), Integer.MAX_VALUE);
+        return program;
     }
 
     private record Program(
@@ -87,6 +92,19 @@ public final class SignalAuditModel implements Model {
         @Override
         public void adaptToFork(Vertex vertex) {
             sendValue(vertex, vertex.getLong(valueField), false);
+        }
+
+        /** Iterates towards the steady state, in which a vertex sends if it emits, or receives a signal and relays it. */
+        double estimateSendingFraction(GraphSchema graph) {
+            double meanDegree =
+                    (graph.directed() ? 1 : 2) * (double) graph.edgeCount() / (double) Math.max(1, graph.vertexCount());
+            double emittingFraction = 1.0 / period / (double) stride;
+            double fraction = 0;
+            for (int iteration = 0; iteration < ESTIMATE_ITERATION_COUNT; iteration++) {
+                double relayingFraction = -StrictMath.expm1(-meanDegree * fraction) * relayPermille / 1000;
+                fraction = emittingFraction + (1 - emittingFraction) * relayingFraction;
+            }
+            return fraction;
         }
 
         private long sumPayloads(Vertex vertex, int signalCount) {

@@ -33,6 +33,7 @@ public final class EpidemicModel implements Model {
         }
         EpidemicProgram program = declareProgram(configuration, testing);
         EffectChecks.checkScenario(configuration);
+        ExpectedTraffic.declareTraffic(builder, stage, program.demography() != null);
         return program;
     }
 

@@ -17,7 +17,7 @@ final class ClusterCapacity {
     /** The JVM in which a worker executes a model jar. */
     static final long JAR_PROCESS_BYTES = 256L << 20;
 
-    /** The disk estimate assumes the highest possible traffic, so it alone must not exclude all other runs. */
+    /** Logs stay shorter on nearly full disks, so an estimate alone must not exclude all other runs. */
     private static final double MAX_ESTIMATED_DISK_FRACTION = 0.6;
 
     /** After this many ticks a run has shown its traffic, and its use limits its reservation. */
@@ -95,7 +95,17 @@ final class ClusterCapacity {
                 Math.max(
                         run.submission().admission().minDiskBytes(),
                         run.getSpec().sumStateBytes()),
-                Math.min((long) (DISK_SLACK_FACTOR * run.getSpec().estimateDiskBytes()), limitBytes));
+                Math.min((long) (DISK_SLACK_FACTOR * estimateDiskBytes(run)), limitBytes));
+    }
+
+    /** Returns the estimate for one copy. A run without workers may get all machines. */
+    private long estimateDiskBytes(RunRecord run) {
+        int poolSize = run.activity().workerNames().size();
+        return DiskEstimate.estimateCopyBytes(
+                run.getSpec(),
+                poolSize > 0
+                        ? poolSize
+                        : Math.min(machines.size(), run.getSpec().getShardCount()));
     }
 
     long measureDiskBytes(RunRecord run) {

@@ -51,7 +51,7 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
         long waitingBytes = state.runs().stream()
                 .filter(run -> QueueOrder.isWaiting(run)
                         && capacity.describeExcess(run, evictableBytes).isEmpty())
-                .mapToLong(run -> run.getSpec().estimateDiskBytes() * capacity.getCopyCount(run))
+                .mapToLong(run -> capacity.getDiskDemand(run) * capacity.getCopyCount(run))
                 .max()
                 .orElse(0);
         long excessBytes = capacity.diskBytes - freeBytes + waitingBytes - freeBytes;

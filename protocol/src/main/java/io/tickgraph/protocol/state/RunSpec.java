@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param stateBytes the estimated checkpoint size of each shard
  * @param memoryBytes the estimated memory of each shard's executor, topology included
  * @param origin for a fork, what governs the ticks before the fork
- * @param maxTrafficBytes the size of one tick's signals between shards if every vertex sends; 0 if unknown
+ * @param tickLogBytes the expected size of one tick's log records of all shards; 0 if unknown
  * @param replaysAll whether a second JVM reproduces every tick before it is committed, and one difference fails the run
  * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
  *     the runs of releases 0.1.0 and 0.2.0
@@ -33,7 +33,7 @@ public record RunSpec(
         long[] stateBytes,
         long[] memoryBytes,
         Optional<Origin> origin,
-        long maxTrafficBytes,
+        long tickLogBytes,
         boolean replaysAll,
         byte[] resultSchema) {
 
@@ -171,20 +171,6 @@ public record RunSpec(
         return Arrays.stream(stateBytes).sum();
     }
 
-    /** Returns the peak disk of one copy of the run's checkpoints, logs and snapshots; see journal/admission.md. */
-    public long estimateDiskBytes() {
-        long snapshotCount =
-                1 + snapshotTicks.stream().filter(tick -> tick < finalTick).count();
-        // Beside a log at its limit, a replica holds an uncommitted tick and the outbox in its checkpoint.
-        double logBytes = IntStream.range(0, getShardCount())
-                        .mapToDouble(this::getLogLimitBytes)
-                        .sum()
-                + 2.0 * maxTrafficBytes;
-        double totalTrafficBytes =
-                maxTrafficBytes == 0 ? logBytes : (1.0 + finalTick - getForkTick()) * maxTrafficBytes;
-        return sumStateBytes() * 5 / 4 + snapshotCount * sumStateBytes() + (long) Math.min(logBytes, totalTrafficBytes);
-    }
-
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
     public int getForkTick() {
         return origin.map(Origin::tick).orElse(-1);
@@ -240,18 +226,18 @@ public record RunSpec(
     }
 
     RunSpec withOrigin(Origin newOrigin) {
-        return copyWith(Optional.of(newOrigin), maxTrafficBytes, resultSchema);
+        return copyWith(Optional.of(newOrigin), tickLogBytes, resultSchema);
     }
 
-    public RunSpec withMaxTraffic(long trafficBytes) {
-        return copyWith(origin, trafficBytes, resultSchema);
+    public RunSpec withTickLogBytes(long logBytes) {
+        return copyWith(origin, logBytes, resultSchema);
     }
 
     public RunSpec withResultSchema(byte[] encodedSchema) {
-        return copyWith(origin, maxTrafficBytes, encodedSchema);
+        return copyWith(origin, tickLogBytes, encodedSchema);
     }
 
-    private RunSpec copyWith(Optional<Origin> newOrigin, long trafficBytes, byte[] encodedSchema) {
+    private RunSpec copyWith(Optional<Origin> newOrigin, long logBytes, byte[] encodedSchema) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -263,7 +249,7 @@ public record RunSpec(
                 stateBytes,
                 memoryBytes,
                 newOrigin,
-                trafficBytes,
+                logBytes,
                 replaysAll,
                 encodedSchema);
     }
@@ -281,7 +267,7 @@ public record RunSpec(
                 stateBytes,
                 memoryBytes,
                 origin,
-                maxTrafficBytes,
+                tickLogBytes,
                 false,
                 new byte[0]);
     }

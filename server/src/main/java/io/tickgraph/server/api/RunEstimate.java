@@ -1,5 +1,7 @@
 package io.tickgraph.server.api;
 
+import io.tickgraph.protocol.admission.DiskEstimate;
+import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import java.util.Arrays;
@@ -17,7 +19,10 @@ public record RunEstimate(
         long memoryBytes,
         long largestShardMemoryBytes,
         long diskBytesPerCopy) {
-    public static RunEstimate create(GraphRecord graph, RunSpec spec) {
+    /** {@code clusterMachineCount} is 0 if it is unknown; the run then has as many machines as it can use. */
+    public static RunEstimate create(GraphRecord graph, RunSpec spec, int clusterMachineCount) {
+        int usefulCount = WorkerSelector.getUsefulMachineCount(graph);
+        int machineCount = clusterMachineCount == 0 ? usefulCount : Math.min(usefulCount, clusterMachineCount);
         long graphBytes = graph.getSizeBytes();
         return new RunEstimate(
                 spec.getShardCount(),
@@ -25,6 +30,6 @@ public record RunEstimate(
                 spec.sumStateBytes(),
                 spec.getRequiredMemoryBytes(),
                 Arrays.stream(spec.memoryBytes()).max().orElse(0),
-                graphBytes + spec.estimateDiskBytes());
+                graphBytes + DiskEstimate.estimateCopyBytes(spec, machineCount));
     }
 }

@@ -1,16 +1,18 @@
 package io.tickgraph.server.api;
 
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
-import io.tickgraph.graph.ShardStatistics;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.LogRecord;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,21 +41,33 @@ public final class RunSpecs {
         GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)
-                .withMaxTraffic(estimateMaxTrafficBytes(model, manifest))
+                .withTickLogBytes(estimateTickLogBytes(model, program.getGlobalPlan(), manifest, schedule.finalTick()))
                 .withResultSchema(StoredSchema.encodeSchema(model, manifest));
     }
 
-    /** A signal takes its payload, and about a byte that identifies its edge. */
-    private static long estimateMaxTrafficBytes(ModelDefinition model, GraphManifest manifest) {
-        long signalCount = manifest.shards().stream()
-                        .mapToLong(ShardStatistics::cutEdgeCount)
-                        .sum()
-                * (manifest.schema().directed() ? 1 : 2);
-        long signalBytes = model.signalTypes().stream()
-                .mapToLong(type -> 1L + type.payloadBytes())
-                .max()
-                .orElse(0);
-        return signalCount * signalBytes;
+    /** Returns the mean over all ticks. Idle shards sleep, and log nothing. */
+    private static long estimateTickLogBytes(
+            ModelDefinition model, GlobalPlan plan, GraphManifest manifest, int finalTick) {
+        int shardCount = manifest.shardCount();
+        double vertexCount = (double) Math.max(1, manifest.vertexCount());
+        double cutDegree = (manifest.schema().directed() ? 1 : 2)
+                * manifest.cutFraction()
+                * (double) manifest.edgeCount()
+                / vertexCount;
+        // A broadcast is sent once to each other shard that has a neighbour of its sender.
+        int peerCount = Math.max(1, shardCount - 1);
+        double entriesPerVertex = model.signalTypes().stream().anyMatch(SignalType::perEdge)
+                ? cutDegree
+                : -peerCount * StrictMath.expm1(-cutDegree / peerCount);
+        ModelDefinition.Traffic traffic = model.expectedTraffic();
+        double activeTickBytes = vertexCount * entriesPerVertex * traffic.bytesPerEdge()
+                + (double) (shardCount * computeEmptyRecordBytes(plan, shardCount));
+        return (long) Math.ceil(activeTickBytes * Math.min(1, traffic.tickCount() / (1.0 + finalTick)));
+    }
+
+    static long computeEmptyRecordBytes(GlobalPlan plan, int shardCount) {
+        long[] globals = plan.selectShardGlobals(plan.createInitialGlobals());
+        return LogRecord.allocateInputs(globals, new int[shardCount]).getInbox().data().length;
     }
 
     public static Optional<BlobRef> findJarBlob(Scenario scenario, byte[] modelJar) {

@@ -117,7 +117,7 @@ final class SubmissionRoutes {
         GraphRecord graph =
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
         RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
-        context.json(RunEstimate.create(graph, spec));
+        context.json(RunEstimate.create(graph, spec, countMachines(cluster.readState())));
     }
 
     private RunStatus describeRun(long runId) {
