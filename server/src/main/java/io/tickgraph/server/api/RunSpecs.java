@@ -50,11 +50,11 @@ public final class RunSpecs {
             ModelDefinition model, GlobalPlan plan, GraphManifest manifest, int finalTick) {
         int shardCount = manifest.shardCount();
         double vertexCount = (double) Math.max(1, manifest.vertexCount());
-        double cutDegree = (manifest.schema().directed() ? 1 : 2)
-                * manifest.cutFraction()
-                * (double) manifest.edgeCount()
-                / vertexCount;
-        // A broadcast is sent once to each other shard that has a neighbour of its sender.
+        double cutEndCount =
+                (manifest.schema().directed() ? 1 : 2) * manifest.cutFraction() * (double) manifest.edgeCount();
+        // A broadcast is sent once to each other shard that has a neighbour of its sender, so that of a hub is
+        // negligible.
+        double cutDegree = Math.max(cutEndCount / 2, cutEndCount - (double) manifest.maxDegree()) / vertexCount;
         int peerCount = Math.max(1, shardCount - 1);
         double entriesPerVertex = model.signalTypes().stream().anyMatch(SignalType::perEdge)
                 ? cutDegree
