@@ -232,8 +232,9 @@ final class Reservations {
         return state.findGraph(run.getSpec().graphId()).orElseThrow();
     }
 
+    /** Rounds {@code availableBytes} down, so that the two sizes never read the same. */
     private static String formatShortage(String resource, long requiredBytes, long availableBytes) {
         return "Waiting for " + resource + ": the run needs " + ClusterCapacity.formatSize(requiredBytes) + ", and "
-                + ClusterCapacity.formatSize(availableBytes) + " are unreserved.";
+                + ClusterCapacity.formatSize(availableBytes >> 20 << 20) + " are unreserved.";
     }
 }
