@@ -61,13 +61,15 @@ public final class JarProcessMain {
 
     private static synchronized void haltAfterFailure(Throwable failure) {
         heapReserve = null;
+        boolean isOutOfMemory = true;
         try {
+            // A full heap may first affect a thread that wraps the error.
+            isOutOfMemory = failure instanceof OutOfMemoryError || failure.getCause() instanceof OutOfMemoryError;
             System.err.println(JarStackTraces.appendFrames(
                     failure + " in " + Thread.currentThread(),
                     Objects.requireNonNullElse(ScopedProgram.getLastMemoryError(), failure)));
         } finally {
-            Runtime.getRuntime()
-                    .halt(failure instanceof OutOfMemoryError ? OUT_OF_MEMORY_EXIT_STATUS : FAILURE_EXIT_STATUS);
+            Runtime.getRuntime().halt(isOutOfMemory ? OUT_OF_MEMORY_EXIT_STATUS : FAILURE_EXIT_STATUS);
         }
     }
 }

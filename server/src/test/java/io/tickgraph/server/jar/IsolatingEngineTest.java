@@ -77,6 +77,8 @@ class IsolatingEngineTest {
                         case "exit" -> System.exit(0);
                         case "halt" -> Runtime.getRuntime().halt(3);
                         case "heap-leak" -> { while (true) RETAINED.get().add(new long[1024]); }
+                        case "wrapped" -> Thread.getDefaultUncaughtExceptionHandler()
+                                .uncaughtException(Thread.currentThread(), new IllegalStateException(new OutOfMemoryError()));
                         case "native-leak" -> {
                             for (int index = 0; index < 700; index++) java.lang.foreign.Arena.global().allocate(1 << 20).fill((byte) 1);
                             while (true) {}
@@ -167,6 +169,7 @@ class IsolatingEngineTest {
             exit        | exited with status 0.*at Custom.update
             halt        | exited with status 3
             heap-leak   | exhausted its heap.*at Custom.update
+            wrapped     | exhausted its heap
             native-leak | memory limit of 400 MiB
             """)
     void reportsSecondCrashAsRecurrent(String defect, String expectedMessage) throws IOException {
