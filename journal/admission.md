@@ -30,7 +30,43 @@ The old estimate had the log limit of 1 MiB per shard and nothing for traffic. P
 | `endemic`, 20 ticks | 446 | 138 | 3.24 |
 
 The new one adds two ticks of the highest possible traffic, and limits the log to what the run's ticks can write. No static estimate can know how
-many vertices send, so a reservation follows the measured use after 64 ticks. docs/sizing.md has the new ratios.
+many vertices send, so a reservation follows the measured use after 64 ticks.
+
+### Within a factor of two
+
+That second estimate was 0.15 to 3.3 of the peak. Sizes by file type showed that the log was the error in both directions (three machines, one run each,
+on four busy cores):
+
+| Run | People, shards, cut fraction | Log per tick, MB | Log at the peak, MB | Second estimate | Third |
+|---|---|--:|--:|--:|--:|
+| `endemic`, 20 ticks | 1M, 256, 0.08 | 0.2 | 4 | 2.34 | 1.22 |
+| `endemic`, 1,000 ticks | The same | 0.26 | 110 | 1.73 | 1.02 |
+| `wavefront`, 2,000 ticks | The same | | 32 | 2.37 | 1.17 |
+| `heavy`, 31 words, 100 ticks | 1M, 16, 0.08 | 0.07 | 8 | 3.26 | 1.31 |
+| `dense`, `stride = 1000`, 200 ticks | 0.3M, 64, 0.9 | 0.08 | 16 | 2.38 | 1.04 |
+| `dense`, 40 ticks | The same | 53 | 2,109 | 0.15 | 1.03 |
+| `dense`, 60 ticks | 1M, 256, 0.08 | 19 | 1,164 | 0.37 | 1.16 |
+| `dense`, 150 ticks | 0.2M, 16, 0.4 | About 14 | 331 | 0.28 | 1.09 |
+| `dense`, 150 ticks | 0.2M, 96, 0.4 | About 18 | 754 | 0.25 | 1.21 |
+
+Light runs send under a hundredth of the highest possible traffic. Dense runs do not stay near the log limit: their logs held about 23 ticks with 5 shards
+per worker, 41 with 32, and all 60 with 85. The likely cause is that a worker checkpoints one shard at a time, and each capture waits for a tick. The
+estimate fits that as 20 ticks plus 0.75 per shard. The 400 ticks of a light log come from the second row; a faster machine holds more, up to the limit.
+
+| Option | Verdict |
+|---|---|
+| A trial on a miniature graph, or on one shard | Not built. Scenarios name attributes, ids and absolute counts of the real graph, and a coordinator would execute ticks |
+| Throttle dense runs to the log limit, or checkpoint several shards at once | Not built. Each checkpoint contains a tick's outbox, so both would cost speed where disks have room |
+| Divide the state by its packing factor | Not built. Captures were 0.10 to 0.98 of the estimated state, and heavy runs, whose disks are fullest, would be underestimated. This is why most ratios exceed 1 |
+| **The model declares its traffic** | Chosen. The audit model derives it from its parameters. The epidemic uses a constant, for 120 ticks unless it has reinfections or births |
+
+Two checks on new graphs each found one miss. In the first 14 runs, `wavefront` had 2.09 because an outbreak ends; that added the tick count to the declaration.
+The epidemic's constant also fell from 0.06 to 0.04, the middle of its measured range. In the next 13, `hub` had 2.31, because the hub's own broadcast was counted
+once per edge. docs/sizing.md has the other twelve, which that correction does not affect, and a new hub graph.
+
+The memory estimate needed no change for what it covers. The resident memory of three workers grows by far more: by 1.1 to 2.0 GB in light runs with
+estimates of 24 to 442 MB, and by 3.1 to 6.3 GB in dense ones. That includes young generations, the heap's budget for signals and warm graph copies, which
+are limited per worker and not reserved per run.
 
 ## What went wrong
 
@@ -131,7 +167,17 @@ priority and submission. The worker gets the same order in the reply to its hear
 | Follow `MemAvailable` | Not built. It needs a margin against a JVM that fills a gigabyte per second, and does not know a container's limit |
 | **A limit per worker, lowered after a kill by the kernel** | Chosen. First and second JVMs together may exceed the machine, so the kernel can act before the worker does. Its `oom_kill` counter tells that from a user's kill. The test injects the counter; no real kill by the kernel was tested |
 
-A jar can still fail if the kernel kills it beside runs of built-in models only. Their executors are limited to 60% of the machine by default.
+That left a jar that the kernel kills beside built-in runs only, which a lower limit for jars cannot displace.
+
+| Option | Verdict |
+|---|---|
+| Never count a kill beside another run | Not built. The jar would be killed for as long as the other runs last, and a high priority would gain it nothing |
+| Give the jar its machines alone after one kill | Not built. One kill would keep even small runs out for days |
+| **Each kill halves the memory that its reservation leaves to others** | Chosen. The ordinary queue then decides who waits, and a jar that cannot fit ends up alone, where kills count |
+
+It needs no new message. The leader ranks the machine's other runs before a worker's jars, so a rank above 0 shows a neighbour, and the worker reports a limit of 0
+until the run is pre-empted. On a local cluster with a mock of `/proc/vmstat`, a jar that was killed whenever it passed 400 MB was queued beside a built-in
+run. With a high priority it pre-empted that run and advanced; when the kills continued it failed, and the other run resumed.
 
 A jar's printing was limited per process, so twelve runs added 230 MiB to one worker's log. A budget per worker would silence later runs, and a file
 per run is deleted when the run ends, before anyone reads it. Two rotated files bound it for any number of runs.
