@@ -49,20 +49,28 @@ public final class RunSpecs {
     private static long estimateTickLogBytes(
             ModelDefinition model, GlobalPlan plan, GraphManifest manifest, int finalTick) {
         int shardCount = manifest.shardCount();
-        double vertexCount = (double) Math.max(1, manifest.vertexCount());
-        double cutEndCount =
-                (manifest.schema().directed() ? 1 : 2) * manifest.cutFraction() * (double) manifest.edgeCount();
-        // A broadcast is sent once to each other shard that has a neighbour of its sender, so that of a hub is
-        // negligible.
-        double cutDegree = Math.max(cutEndCount / 2, cutEndCount - (double) manifest.maxDegree()) / vertexCount;
-        int peerCount = Math.max(1, shardCount - 1);
-        double entriesPerVertex = model.signalTypes().stream().anyMatch(SignalType::perEdge)
-                ? cutDegree
-                : -peerCount * StrictMath.expm1(-cutDegree / peerCount);
         ModelDefinition.Traffic traffic = model.expectedTraffic();
-        double activeTickBytes = vertexCount * entriesPerVertex * traffic.bytesPerEdge()
+        double activeTickBytes = estimatePayloadCount(model.signalTypes(), manifest) * traffic.bytesPerEdge()
                 + (double) (shardCount * computeEmptyRecordBytes(plan, shardCount));
         return (long) Math.ceil(activeTickBytes * Math.min(1, traffic.tickCount() / (1.0 + finalTick)));
+    }
+
+    /** Returns how many payloads cross shards in a tick in which every vertex sends. */
+    private static double estimatePayloadCount(List<SignalType> types, GraphManifest manifest) {
+        int directionCount = manifest.schema().directed() ? 1 : 2;
+        double signalCount = directionCount * manifest.cutFraction() * (double) manifest.edgeCount();
+        if (types.stream().anyMatch(SignalType::perEdge)) {
+            return signalCount;
+        }
+        // A broadcast is sent once to each other shard that has a neighbour of its sender, so that of a hub is
+        // negligible.
+        // So are those to a hub, if their shards can combine them.
+        boolean combinesAtSender = types.stream().allMatch(type -> type.combined() && type.edgeFunction() == null);
+        int hubDirectionCount = combinesAtSender ? directionCount : directionCount - 1;
+        int peerCount = Math.max(1, manifest.shardCount() - 1);
+        double hubSignalCount = hubDirectionCount * (double) manifest.maxDegree() * peerCount / manifest.shardCount();
+        double pairCount = (double) Math.max(1, manifest.vertexCount()) * peerCount;
+        return -pairCount * StrictMath.expm1(-Math.max(0, signalCount - hubSignalCount) / pairCount);
     }
 
     static long computeEmptyRecordBytes(GlobalPlan plan, int shardCount) {
