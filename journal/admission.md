@@ -60,9 +60,10 @@ estimate fits that as 20 ticks plus 0.75 per shard. The 400 ticks of a light log
 | Divide the state by its packing factor | Not built. Captures were 0.10 to 0.98 of the estimated state, and heavy runs, whose disks are fullest, would be underestimated. This is why most ratios exceed 1 |
 | **The model declares its traffic** | Chosen. The audit model derives it from its parameters. The epidemic uses a constant, for 120 ticks unless it has reinfections or births |
 
-Two checks on new graphs each found one miss. In the first 14 runs, `wavefront` had 2.09 because an outbreak ends; that added the tick count to the declaration.
+Three checks on new graphs each found one miss. In the first 14 runs, `wavefront` had 2.09 because an outbreak ends; that added the tick count to the declaration.
 The epidemic's constant also fell from 0.06 to 0.04, the middle of its measured range. In the next 13, `hub` had 2.31, because the hub's own broadcast was counted
-once per edge. docs/sizing.md has the other twelve, which that correction does not affect, and a new hub graph.
+once per edge. With that corrected, another hub graph had 2.07: the signals to the hub are combined before they are sent, which leaves 1.4 of 8.4 MB per burst.
+docs/sizing.md has a third hub graph, and the other twelve runs as measured before these two corrections; their graphs have no hub.
 
 The memory estimate needed no change for what it covers. The resident memory of three workers grows by far more: by 1.1 to 2.0 GB in light runs with
 estimates of 24 to 442 MB, and by 3.1 to 6.3 GB in dense ones. That includes young generations, the heap's budget for signals and warm graph copies, which
