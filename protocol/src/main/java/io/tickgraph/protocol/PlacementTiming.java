@@ -39,4 +39,9 @@ public record PlacementTiming(
             /* expiryNanos= */ 60 * SECOND_NANOS,
             /* handoverDelayNanos= */ 2 * SECOND_NANOS,
             /* successionTimeoutNanos= */ 30 * SECOND_NANOS);
+
+    /** Returns the limit of any wait for restarted workers. */
+    public long getMaxDiscoveryNanos() {
+        return 4 * discoveryNanos;
+    }
 }

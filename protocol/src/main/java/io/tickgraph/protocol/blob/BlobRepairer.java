@@ -17,6 +17,9 @@ final class BlobRepairer {
     /** Outlasts a pause or reboot of 30 s, after which the copies of the absent worker are usable again. */
     private static final long GRACE_NANOS = SECONDS.toNanos(40);
 
+    /** After all workers were down, the others get this long to follow the first. See journal/mass-restart.md. */
+    private static final long RESTART_GRACE_NANOS = SECONDS.toNanos(10);
+
     private static final long SMALL_BLOB_GRACE_NANOS = SECONDS.toNanos(2);
     private static final long SMALL_BLOB_BYTES = 1 << 20;
     /** Limits the coordinators' fetches in progress, which share a disk with the commit log. */
@@ -55,9 +58,11 @@ final class BlobRepairer {
                 .filter(worker -> worker.sequence > 0)
                 .map(worker -> worker.identity.name())
                 .collect(Collectors.toSet());
+        boolean isClusterRestarting = index.getWorkers().stream()
+                .allMatch(worker -> environment.getNanos() - worker.firstSeenNanos < RESTART_GRACE_NANOS);
         Set<BlobRef> candidates = index.getUnsettledBlobs().stream()
                 .filter(blob -> index.isReferenced(blob)
-                        && needsRepair(blob, optionalBlobs.contains(blob) && !inputs.contains(blob), reportingNames))
+                        && needsRepair(blob, optionalBlobs.contains(blob) && !inputs.contains(blob), isClusterRestarting, reportingNames))
                 .collect(Collectors.toCollection(HashSet::new));
         if (candidates.isEmpty()) {
             return;
@@ -114,7 +119,7 @@ final class BlobRepairer {
         return requestedBytes > 0;
     }
 
-    private boolean needsRepair(BlobRef blob, boolean isOptional, Set<String> reportingNames) {
+    private boolean needsRepair(BlobRef blob, boolean isOptional, boolean isClusterRestarting, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
         int liveCount = index.countMachines(blob, Holder::isActiveWorker);
         if (liveCount >= targetCount
@@ -123,8 +128,8 @@ final class BlobRepairer {
             return false;
         }
         Predicate<Holder> mayReturn =
-                holder -> isInGracePeriod(holder, blob, isOptional) && !reportingNames.contains(holder.identity.name());
-        return (liveCount < 2 && !isOptional)
+                holder -> isInGracePeriod(holder, blob, isOptional || isClusterRestarting) && !reportingNames.contains(holder.identity.name());
+        return (liveCount < 2 && !isOptional && !isClusterRestarting)
                 || index.countMachines(
                                 blob,
                                 holder -> holder.isWorker
@@ -133,8 +138,8 @@ final class BlobRepairer {
                         < targetCount;
     }
 
-    private boolean isInGracePeriod(Holder holder, BlobRef blob, boolean isOptional) {
+    private boolean isInGracePeriod(Holder holder, BlobRef blob, boolean ignoresSize) {
         return environment.getNanos() - holder.lastLiveNanos
-                < (blob.sizeBytes() < SMALL_BLOB_BYTES && !isOptional ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
+                < (blob.sizeBytes() < SMALL_BLOB_BYTES && !ignoresSize ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
     }
 }

@@ -10,6 +10,7 @@ final class Holder {
     private static final long MIN_FREE_BYTES = 64 << 20;
 
     final NodeIdentity identity;
+    final long firstSeenNanos;
     final Map<BlobRef, HeldCopy> copies = new LinkedHashMap<>();
     /** The inventory sequence that {@link #copies} reflects; 0 before the first inventory. */
     long sequence;
@@ -23,6 +24,7 @@ final class Holder {
 
     Holder(NodeIdentity identity, long nowNanos) {
         this.identity = identity;
+        firstSeenNanos = nowNanos;
         lastLiveNanos = nowNanos;
     }
 

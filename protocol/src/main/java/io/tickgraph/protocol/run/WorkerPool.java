@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 final class WorkerPool {
     private static final long RESERVE_RETENTION_NANOS = 10 * SECOND_NANOS;
     private static final int RESERVES_PER_ROUND = 32;
-    private static final int MAX_DISCOVERY_FACTOR = 4;
 
     private final RunServices services;
     private final RunUpdateProposer proposer;
@@ -64,7 +63,7 @@ final class WorkerPool {
     boolean awaitsWorkers() {
         pollRecordedWorkers();
         long nowNanos = services.environment().getNanos();
-        return nowNanos - startNanos < MAX_DISCOVERY_FACTOR * timing.discoveryNanos()
+        return nowNanos - startNanos < timing.getMaxDiscoveryNanos()
                 && (awaitsFirstStatuses(nowNanos) || awaitsRestartingHolders(nowNanos));
     }
 

@@ -128,6 +128,10 @@ public record ClusterView(
         return getHealth(member).isAbsentFor(durationNanos, nowNanos);
     }
 
+    boolean hasReturnedWithin(WorkerState worker, long durationNanos) {
+        return worker.health().isAvailable() && nowNanos - worker.health().availabilityChangeNanos() < durationNanos;
+    }
+
     /** Returns for how long an absent member of {@code shard} is awaited before it is replaced. */
     long getRepairDelayNanos(int shard) {
         return timing.repairDelayNanos() + getSize(shard).estimateCopyNanos();

@@ -136,8 +136,7 @@ final class PrimaryRule {
                 && holders.size() < Submission.FULL_REPLICA_COUNT
                 && holders.stream()
                         .allMatch(worker -> !worker.getReplica(shard).hasExecutor()
-                                && view.nowNanos() - worker.health().availabilityChangeNanos()
-                                        < view.timing().discoveryNanos());
+                                && view.hasReturnedWithin(worker, view.timing().discoveryNanos()));
     }
 
     /** Returns a blob with the shard's committed state, if one exists and no available replica has that state. */

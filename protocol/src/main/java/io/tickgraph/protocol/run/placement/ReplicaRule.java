@@ -56,7 +56,7 @@ final class ReplicaRule {
 
     ShardAssignment addMissingMembers(ShardAssignment previous) {
         int shard = previous.shard();
-        ShardAssignment assignment = previous;
+        ShardAssignment assignment = removeUnconfirmedMembers(previous);
         while (isUnderReplicated(assignment) || lacksRack(assignment)) {
             Predicate<ShardMember> isRetained = createRetentionTest(assignment);
             List<String> racks = listRacks(assignment, isRetained);
@@ -73,7 +73,8 @@ final class ReplicaRule {
         }
         for (ShardMember member : assignment.members()) {
             if (member.role() == ReplicaRole.SUBSTITUTE
-                    && view.getHealth(member).isHealthy()) {
+                    && view.getHealth(member).isHealthy()
+                    && !awaitsAbsentMembers(assignment)) {
                 assignment = ensureTopologyCopies(assignment, view.getWorker(member));
             }
         }
@@ -101,7 +102,7 @@ final class ReplicaRule {
                 .distinct()
                 .count();
         return Optional.of(
-                machineCount < view.requirements().copyCount() ? Stall.Resource.MACHINE : Stall.Resource.DISK);
+                machineCount < view.requirements().copyCount() || awaitsAbsentMembers(assignment) ? Stall.Resource.MACHINE : Stall.Resource.DISK);
     }
 
     /** Removes one member that three healthy replicas make unnecessary. */
@@ -178,8 +179,45 @@ final class ReplicaRule {
 
     /** Returns the test for the members that need no replacement. */
     private Predicate<ShardMember> createRetentionTest(ShardAssignment assignment) {
+        if (awaitsAbsentMembers(assignment)) {
+            return member -> !view.getHealth(member).isAvoided();
+        }
         long delayNanos = canCommit(assignment) ? view.getRepairDelayNanos(assignment.shard()) : -1;
         return member -> !view.getHealth(member).isAvoided() && !view.isAbsentFor(member, delayNanos);
+    }
+
+    /**
+     * Returns whether no holder is available to copy from, or all have just returned and the shard is still being rebuilt. The
+     * others are then likely to follow, and copies would delay the replay. See journal/mass-restart.md.
+     */
+    private boolean awaitsAbsentMembers(ShardAssignment assignment) {
+        int shard = assignment.shard();
+        return assignment.findMember(member -> !view.getHealth(member).isAvailable()).isPresent()
+                && assignment.findPrimary().isPresent()
+                && view.shards().get(shard).committedTick() >= 0
+                && !view.blobs().snapshots().containsKey(shard)
+                && view.getWorkers().stream()
+                        .filter(worker -> view.holdsState(worker, shard))
+                        .allMatch(holder -> view.isRebuilding(holder, shard)
+                                && view.hasReturnedWithin(holder, view.timing().getMaxDiscoveryNanos()));
+    }
+
+    /**
+     * Removes the members that failed before they confirmed their membership, so that no commit relies on them. Workers that fail
+     * together are detected one by one, and the last ones would otherwise copy every shard after their return.
+     */
+    private ShardAssignment removeUnconfirmedMembers(ShardAssignment previous) {
+        ShardAssignment assignment = previous;
+        for (ShardMember member : previous.members()) {
+            int confirmedVersion = view.getWorker(member).placementVersion();
+            if (!view.getHealth(member).isAvailable()
+                    && confirmedVersion > 0
+                    && confirmedVersion < member.firstVersion()
+                    && !member.workerName().equals(previous.sourceName())) {
+                assignment = assignment.withoutMember(member);
+            }
+        }
+        return assignment;
     }
 
     private boolean isRemovable(ShardAssignment assignment, ShardMember member) {
