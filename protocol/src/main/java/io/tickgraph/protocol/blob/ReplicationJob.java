@@ -100,6 +100,10 @@ final class ReplicationJob {
     }
 
     Status advanceRequests() {
+        if (isPaced && claim.equals(BlobClaim.NONE) && index.getWorkers().isEmpty()) {
+            // This repair would copy all of its blobs to the first workers that return.
+            return Status.FAILED;
+        }
         long nowNanos = environment.getNanos();
         if (livenessVersion != index.getLivenessVersion()) {
             livenessVersion = index.getLivenessVersion();

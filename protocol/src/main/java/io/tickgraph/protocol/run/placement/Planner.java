@@ -92,6 +92,7 @@ public final class Planner {
                     .ifPresent(resource -> shortages.put(outcome.assignment().shard(), resource));
         }
 
+        new ReplayBalancer(view, occupancy).balanceReplays();
         var successions = new SuccessionRule(view, occupancy, examinedShards);
         var followers = new FollowerRule(view, occupancy, options.audit());
         var migratedShards = new BitSet();

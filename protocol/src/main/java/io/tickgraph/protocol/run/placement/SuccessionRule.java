@@ -45,6 +45,7 @@ final class SuccessionRule {
         int shard = assignment.shard();
         WorkerState worker = view.getWorker(successor);
         if (worker.health().isAvoided()
+                || hasLostExecutor(successor, shard)
                 || worker.getReplica(shard).lacksMemory()
                 || !occupancy.hasMemoryForPrimary(worker, shard)
                 || getWaitedNanos(successor)
@@ -59,6 +60,13 @@ final class SuccessionRule {
         return assignment
                 .withRole(primary.name(), ReplicaRole.STANDBY, view)
                 .withRole(worker.name(), ReplicaRole.PRIMARY, view);
+    }
+
+    /** A former primary that has restarted would only repeat the replay of a light shard, beside its own replays. */
+    private boolean hasLostExecutor(ShardMember successor, int shard) {
+        return successor.role() == ReplicaRole.FORMER_PRIMARY
+                && !view.getSize(shard).isHeavy()
+                && !view.getWorker(successor).getReplica(shard).hasExecutor();
     }
 
     private boolean hasCaughtUp(ShardMember successor, int shard) {
