@@ -46,8 +46,8 @@ class MassRestartTest {
             long startNanos = world.queue.getNanos();
             // The first commit may consist of ticks that were executed before the failures.
             for (int commitCount = 0; commitCount < 2; commitCount++) {
-                script.runUntilTick(Math.min(
-                        script.getRun(1).getCommittedTick() + 1, script.cluster.workload.spec.finalTick()));
+                script.runUntilTick(
+                        Math.min(script.getRun(1).getCommittedTick() + 1, script.cluster.workload.spec.finalTick()));
             }
 
             long recoveryNanos = world.queue.getNanos() - startNanos;

@@ -62,7 +62,11 @@ final class BlobRepairer {
                 .allMatch(worker -> environment.getNanos() - worker.firstSeenNanos < RESTART_GRACE_NANOS);
         Set<BlobRef> candidates = index.getUnsettledBlobs().stream()
                 .filter(blob -> index.isReferenced(blob)
-                        && needsRepair(blob, optionalBlobs.contains(blob) && !inputs.contains(blob), isClusterRestarting, reportingNames))
+                        && needsRepair(
+                                blob,
+                                optionalBlobs.contains(blob) && !inputs.contains(blob),
+                                isClusterRestarting,
+                                reportingNames))
                 .collect(Collectors.toCollection(HashSet::new));
         if (candidates.isEmpty()) {
             return;
@@ -119,7 +123,8 @@ final class BlobRepairer {
         return requestedBytes > 0;
     }
 
-    private boolean needsRepair(BlobRef blob, boolean isOptional, boolean isClusterRestarting, Set<String> reportingNames) {
+    private boolean needsRepair(
+            BlobRef blob, boolean isOptional, boolean isClusterRestarting, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
         int liveCount = index.countMachines(blob, Holder::isActiveWorker);
         if (liveCount >= targetCount
@@ -127,8 +132,8 @@ final class BlobRepairer {
                 || index.countMachines(blob, holder -> holder.isLive) == 0) {
             return false;
         }
-        Predicate<Holder> mayReturn =
-                holder -> isInGracePeriod(holder, blob, isOptional || isClusterRestarting) && !reportingNames.contains(holder.identity.name());
+        Predicate<Holder> mayReturn = holder -> isInGracePeriod(holder, blob, isOptional || isClusterRestarting)
+                && !reportingNames.contains(holder.identity.name());
         return (liveCount < 2 && !isOptional && !isClusterRestarting)
                 || index.countMachines(
                                 blob,

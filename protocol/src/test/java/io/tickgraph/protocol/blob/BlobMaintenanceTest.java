@@ -83,6 +83,42 @@ class BlobMaintenanceTest {
     }
 
     @Test
+    void copiesNothingWhileAllWorkersRestart() {
+        referenceBlob(cluster.inputGroups);
+        List<BlobCluster.Member> holders = restartWorkersExceptHolders();
+        for (BlobCluster.Member holder : holders) {
+            cluster.runFor(Duration.ofSeconds(2));
+            cluster.restartMember(holder, holder.disk);
+        }
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertEquals(3, cluster.countHoldingMachines(blob));
+    }
+
+    @Test
+    void repairsBlobWhoseHoldersDoNotRestart() {
+        referenceBlob(cluster.inputGroups);
+        restartWorkersExceptHolders();
+
+        cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 6, Duration.ofSeconds(15));
+    }
+
+    /** The holders fail first, so that a repair has started when the others fail. Returns the holders. */
+    private List<BlobCluster.Member> restartWorkersExceptHolders() {
+        List<BlobCluster.Member> holders = cluster.findHoldingWorkers(blob);
+        cluster.withheld = message -> message instanceof BlobMessage.Retain;
+        holders.forEach(worker -> worker.isCrashed = true);
+        cluster.runUntil(() -> !cluster.withheldDeliveries.isEmpty(), Duration.ofSeconds(2));
+        cluster.workers.forEach(worker -> worker.isCrashed = true);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.withheld = _ -> false;
+        List.copyOf(cluster.workers).stream()
+                .filter(worker -> !holders.contains(worker))
+                .forEach(worker -> cluster.restartMember(worker, worker.disk));
+        return holders;
+    }
+
+    @Test
     void repairsOptionalBlobOnlyAfterThePausesOfItsHoldersCouldHaveEnded() {
         BlobRef small = cluster.workers.getFirst().storeBlob(BlobCluster.generateContent(2, 1000));
         assertTrue(cluster.replicateBlobs(List.of(small)));

@@ -74,7 +74,8 @@ final class ReplayBalancer {
                         && worker.resources().isWritable()
                         && view.isInSync(worker, shard)
                         // The estimates omit the compilation in a new JVM, so a warm one keeps its replays.
-                        && (view.load().isMeasured(worker.name()) || !view.load().isMeasured(primary.name()))
+                        && (view.load().isMeasured(worker.name())
+                                || !view.load().isMeasured(primary.name()))
                         && estimateFinishNanos(worker, shard, false) < limitNanos
                         && occupancy.hasMemoryForPrimary(worker, shard))
                 .min(Comparator.comparingDouble(worker -> estimateFinishNanos(worker, shard, false)));

@@ -102,7 +102,9 @@ final class ReplicaRule {
                 .distinct()
                 .count();
         return Optional.of(
-                machineCount < view.requirements().copyCount() || awaitsAbsentMembers(assignment) ? Stall.Resource.MACHINE : Stall.Resource.DISK);
+                machineCount < view.requirements().copyCount() || awaitsAbsentMembers(assignment)
+                        ? Stall.Resource.MACHINE
+                        : Stall.Resource.DISK);
     }
 
     /** Removes one member that three healthy replicas make unnecessary. */
@@ -192,7 +194,9 @@ final class ReplicaRule {
      */
     private boolean awaitsAbsentMembers(ShardAssignment assignment) {
         int shard = assignment.shard();
-        return assignment.findMember(member -> !view.getHealth(member).isAvailable()).isPresent()
+        return assignment
+                        .findMember(member -> !view.getHealth(member).isAvailable())
+                        .isPresent()
                 && assignment.findPrimary().isPresent()
                 && view.shards().get(shard).committedTick() >= 0
                 && !view.blobs().snapshots().containsKey(shard)

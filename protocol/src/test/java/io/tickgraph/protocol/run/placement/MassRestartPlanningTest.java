@@ -61,8 +61,10 @@ class MassRestartPlanningTest {
         returnWorkers(WORKER_COUNT);
 
         for (String name : healths.keySet()) {
-            long executorCount = countMembers(member -> member.workerName().equals(name) && member.role().hasExecutor());
-            assertTrue(executorCount <= 1.25 * SHARD_COUNT / WORKER_COUNT, name + " has executorCount=" + executorCount);
+            long executorCount = countMembers(
+                    member -> member.workerName().equals(name) && member.role().hasExecutor());
+            assertTrue(
+                    executorCount <= 1.25 * SHARD_COUNT / WORKER_COUNT, name + " has executorCount=" + executorCount);
         }
         assertEquals(SHARD_COUNT, countMembers(member -> member.role().hasExecutor()));
     }
@@ -90,7 +92,9 @@ class MassRestartPlanningTest {
                 planAfter(SECOND_NANOS).shortages().keySet());
         assertEquals(0, countMembers(member -> member.firstVersion() > 1));
 
-        assertEquals(Set.of(Stall.Resource.REPLICA), planAfter(20 * SECOND_NANOS).shortages().keySet());
+        assertEquals(
+                Set.of(Stall.Resource.REPLICA),
+                planAfter(20 * SECOND_NANOS).shortages().keySet());
     }
 
     private void returnWorkers(int workerCount) {
