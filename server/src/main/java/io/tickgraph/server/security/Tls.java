@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which connections use TLS, and creates contexts that trust the cluster's CA and no other. */
 public final class Tls {
+    /** Key stores exist in memory only. PKCS12 would run a password-based key derivation at each start. */
+    public static final String KEY_STORE_TYPE = "JKS";
+
     private Tls() {}
 
     /**
@@ -77,9 +80,8 @@ public final class Tls {
         }
     }
 
-    // The store exists in memory only. PKCS12 would run a password-based key derivation at each start.
     private static KeyStore createEmptyKeyStore() throws GeneralSecurityException, IOException {
-        KeyStore store = KeyStore.getInstance("JKS");
+        KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
         store.load(null, null);
         return store;
     }

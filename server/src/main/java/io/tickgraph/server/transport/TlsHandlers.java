@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.server.security.Tls;
 import javax.net.ssl.SSLException;
 
 /** Creates the handlers for mutual TLS 1.3, on BoringSSL. */
@@ -36,6 +37,7 @@ final class TlsHandlers {
         try {
             return builder.sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
+                    .keyStoreType(Tls.KEY_STORE_TYPE)
                     .trustManager(credentials.getCaCertificate())
                     .build();
         } catch (SSLException exception) {
