@@ -6,37 +6,28 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import org.jspecify.annotations.Nullable;
 
 /** Stores one record class as its component count followed by the components. */
 final class ComponentCodec {
     private final Class<?> type;
     private final RecordComponent[] components;
     private final ValueCodec[] codecs;
-    private final MethodHandle[] accessors;
-    private final MethodHandle constructor;
+    /** Created at the first use, because that generates classes. Threads may race to do so: a record's fields are final. */
+    private @Nullable Handles handles;
+
+    private record Handles(MethodHandle[] accessors, MethodHandle constructor) {}
 
     ComponentCodec(Class<?> type, CodecFactory factory) {
         this.type = type;
         components = type.getRecordComponents();
         codecs = new ValueCodec[components.length];
-        accessors = new MethodHandle[components.length];
-        Class<?>[] parameterTypes = new Class<?>[components.length];
         try {
             for (int index = 0; index < components.length; index++) {
-                Method accessor = components[index].getAccessor();
-                accessor.setAccessible(true);
-                accessors[index] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+                components[index].getAccessor().setAccessible(true);
                 codecs[index] = factory.createCodec(components[index].getGenericType());
-                parameterTypes[index] = components[index].getType();
             }
-            Constructor<?> canonical = type.getDeclaredConstructor(parameterTypes);
-            canonical.setAccessible(true);
-            constructor = MethodHandles.lookup()
-                    .unreflectConstructor(canonical)
-                    .asFixedArity()
-                    .asType(MethodType.genericMethodType(components.length))
-                    .asSpreader(Object[].class, components.length);
-        } catch (ReflectiveOperationException | IllegalArgumentException exception) {
+        } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException(type.getName() + ": " + exception.getMessage(), exception);
         }
     }
@@ -67,10 +58,38 @@ final class ComponentCodec {
         return constructRecord(new Object[codecs.length], 0);
     }
 
+    private Handles getHandles() throws ReflectiveOperationException {
+        Handles result = handles;
+        if (result == null) {
+            result = createHandles();
+            handles = result;
+        }
+        return result;
+    }
+
+    private Handles createHandles() throws ReflectiveOperationException {
+        var accessors = new MethodHandle[components.length];
+        Class<?>[] parameterTypes = new Class<?>[components.length];
+        for (int index = 0; index < components.length; index++) {
+            Method accessor = components[index].getAccessor();
+            accessors[index] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+            parameterTypes[index] = components[index].getType();
+        }
+        Constructor<?> canonical = type.getDeclaredConstructor(parameterTypes);
+        canonical.setAccessible(true);
+        return new Handles(
+                accessors,
+                MethodHandles.lookup()
+                        .unreflectConstructor(canonical)
+                        .asFixedArity()
+                        .asType(MethodType.genericMethodType(components.length))
+                        .asSpreader(Object[].class, components.length));
+    }
+
     private Object getComponent(Object value, int index) {
         Object component;
         try {
-            component = (Object) accessors[index].invokeExact(value);
+            component = (Object) getHandles().accessors()[index].invokeExact(value);
         } catch (Error error) {
             throw error;
         } catch (Throwable exception) {
@@ -88,7 +107,7 @@ final class ComponentCodec {
             values[index] = codecs[index].defaultValue().get();
         }
         try {
-            return (Object) constructor.invokeExact(values);
+            return (Object) getHandles().constructor().invokeExact(values);
         } catch (Error error) {
             throw error;
         } catch (Throwable exception) {
