@@ -148,6 +148,9 @@ final class PlacementDriver {
         Placement previous = getPlacement();
         long nowNanos = view.nowNanos();
 
+        if (view.isRestarting(plan.placement())) {
+            detector.renewLoadingTimeout();
+        }
         stalls.recordShortages(plan.shortages(), view.load()::getHeapBytes);
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
 

@@ -79,6 +79,11 @@ public final class FailureDetector {
                 Math.max(loadingTimeoutNanos, 2 * (longestResponseNanos + (double) timing.pollIntervalNanos())));
     }
 
+    /** Applies the timeout of a starting run again, because the first ticks of new JVMs delay their answers. */
+    public void renewLoadingTimeout() {
+        loadingTimeoutNanos = (double) timing.loadingTimeoutNanos();
+    }
+
     /**
      * Ages the unanswered polls. Called once per step interval.
      *

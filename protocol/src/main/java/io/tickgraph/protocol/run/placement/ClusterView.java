@@ -93,6 +93,19 @@ public record ClusterView(
         return false;
     }
 
+    /** Returns whether most shards are being rebuilt by processes that have reported no tick of the run. */
+    public boolean isRestarting(Placement placement) {
+        long coldShardCount = placement.shards().stream()
+                .filter(assignment -> assignment
+                        .findPrimary()
+                        .map(this::getWorker)
+                        .filter(primary ->
+                                !load.isMeasured(primary.name()) && isRebuilding(primary, assignment.shard()))
+                        .isPresent())
+                .count();
+        return 2 * coldShardCount > shards.size();
+    }
+
     /** Returns the shards whose log no unimpaired member on another machine than the primary's replays continuously. */
     public BitSet findShardsWithoutStandby(Placement placement) {
         var result = new BitSet();

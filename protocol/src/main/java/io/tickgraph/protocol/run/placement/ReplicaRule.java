@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.placement;
 import static io.tickgraph.protocol.state.Submission.FULL_REPLICA_COUNT;
 
 import io.tickgraph.protocol.run.health.WorkerHealth;
+import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Stall;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -60,10 +61,13 @@ final class ReplicaRule {
         while (isUnderReplicated(assignment) || lacksRack(assignment)) {
             Predicate<ShardMember> isRetained = createRetentionTest(assignment);
             List<String> racks = listRacks(assignment, isRetained);
+            boolean mayCopy = !awaitsReturningHolders(assignment);
+            Predicate<WorkerState> isEligible =
+                    worker -> mayCopy || worker.getReplica(shard).lastTick() >= 0;
             Optional<WorkerState> target =
-                    selectTarget(assignment, isRetained, worker -> !racks.contains(worker.rack()));
+                    selectTarget(assignment, isRetained, isEligible.and(worker -> !racks.contains(worker.rack())));
             if (target.isEmpty() && isUnderReplicated(assignment)) {
-                target = selectTarget(assignment, isRetained, _ -> true);
+                target = selectTarget(assignment, isRetained, isEligible);
             }
             if (target.isEmpty()) {
                 break;
@@ -74,7 +78,7 @@ final class ReplicaRule {
         for (ShardMember member : assignment.members()) {
             if (member.role() == ReplicaRole.SUBSTITUTE
                     && view.getHealth(member).isHealthy()
-                    && !awaitsAbsentMembers(assignment)) {
+                    && !awaitsReturningHolders(assignment)) {
                 assignment = ensureTopologyCopies(assignment, view.getWorker(member));
             }
         }
@@ -102,7 +106,7 @@ final class ReplicaRule {
                 .distinct()
                 .count();
         return Optional.of(
-                machineCount < view.requirements().copyCount() || awaitsAbsentMembers(assignment)
+                machineCount < view.requirements().copyCount() || awaitsReturningHolders(assignment)
                         ? Stall.Resource.MACHINE
                         : Stall.Resource.DISK);
     }
@@ -181,9 +185,6 @@ final class ReplicaRule {
 
     /** Returns the test for the members that need no replacement. */
     private Predicate<ShardMember> createRetentionTest(ShardAssignment assignment) {
-        if (awaitsAbsentMembers(assignment)) {
-            return member -> !view.getHealth(member).isAvoided();
-        }
         long delayNanos = canCommit(assignment) ? view.getRepairDelayNanos(assignment.shard()) : -1;
         return member -> !view.getHealth(member).isAvoided() && !view.isAbsentFor(member, delayNanos);
     }
@@ -192,12 +193,9 @@ final class ReplicaRule {
      * Returns whether no holder is available to copy from, or all have just returned and the shard is still being rebuilt. The
      * others are then likely to follow, and copies would delay the replay. See journal/mass-restart.md.
      */
-    private boolean awaitsAbsentMembers(ShardAssignment assignment) {
+    private boolean awaitsReturningHolders(ShardAssignment assignment) {
         int shard = assignment.shard();
-        return assignment
-                        .findMember(member -> !view.getHealth(member).isAvailable())
-                        .isPresent()
-                && assignment.findPrimary().isPresent()
+        return view.requirements().suspension() == Lifecycle.Suspension.NONE
                 && view.shards().get(shard).committedTick() >= 0
                 && !view.blobs().snapshots().containsKey(shard)
                 && view.getWorkers().stream()

@@ -71,6 +71,16 @@ class FailureDetectorTest {
     }
 
     @Test
+    void renewsLoadingTimeoutTemporarily() {
+        endLoading();
+        detector.renewLoadingTimeout();
+        assertEquals(SECOND_NANOS, detector.getTimeoutNanos());
+
+        endLoading();
+        assertEquals(120 * MILLISECOND_NANOS, detector.getTimeoutNanos());
+    }
+
+    @Test
     void isolatesWorkerAtMostBrokenLinksUnlessPrimaryIsRebuilding() {
         sendStatus("a", 0, "c");
         sendStatus("b", 0, "c");

@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TICK;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.ProtocolSettings;
@@ -70,6 +71,14 @@ class MassRestartPlanningTest {
     }
 
     @Test
+    void detectsRestart() {
+        returnWorkers(WORKER_COUNT);
+
+        assertTrue(createView().isRestarting(placement));
+        assertFalse(createView().isRestarting(Placement.createEmpty(SHARD_COUNT)));
+    }
+
+    @Test
     void stopsMovingReplays() {
         returnWorkers(WORKER_COUNT);
         Placement expected = planAfter(30 * MILLISECOND_NANOS).placement();
@@ -82,6 +91,21 @@ class MassRestartPlanningTest {
         returnWorkers(WORKER_COUNT);
 
         assertEquals(0, countMembers(member -> member.firstVersion() > 1));
+    }
+
+    @Test
+    void copiesNoShardIfWorkersReturnAfterFirstPlanOfEpoch() {
+        placement = Placement.createEmpty(SHARD_COUNT);
+        returnWorkers(WORKER_COUNT);
+
+        for (ShardAssignment assignment : placement.shards()) {
+            assertEquals(
+                    listHolderNames(assignment.shard()).stream().sorted().toList(),
+                    assignment.members().stream()
+                            .map(ShardMember::workerName)
+                            .sorted()
+                            .toList());
+        }
     }
 
     @Test
