@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
 /** Feeds one member's committed entries and snapshots to the {@link AppliedState}, and writes its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
     private static final long MIN_SNAPSHOT_INTERVAL_BYTES = 32 << 20;
+
+    /** A new JVM takes milliseconds to apply an entry, and applies all before it leads. See journal/restart-time.md. */
+    private static final int MIN_SNAPSHOT_INTERVAL_ENTRIES = 256;
+
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 30_000;
 
     private final AppliedState<?, ?> appliedState;
@@ -47,9 +51,10 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Used by the log writer thread only. */
     private String @Nullable [] syncedLogFileNames;
 
-    /** Used by the updater thread only, like {@link #snapshotBytes}. */
+    /** Used by the updater thread only, like the next two fields. */
     private long bytesSinceSnapshot;
 
+    private int entriesSinceSnapshot;
     private long snapshotBytes;
 
     RatisStateMachine(AppliedState<?, ?> appliedState, long clusterId, Consumer<Throwable> onStorageFailure) {
@@ -113,14 +118,18 @@ final class RatisStateMachine extends BaseStateMachine {
         appliedState.applyBatch(new IndexedBytes(entry.getIndex(), batch));
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         bytesSinceSnapshot += batch.length;
-        if (bytesSinceSnapshot > Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, 2 * snapshotBytes)) {
+        entriesSinceSnapshot++;
+        if (bytesSinceSnapshot > 2 * snapshotBytes
+                && (bytesSinceSnapshot > MIN_SNAPSHOT_INTERVAL_BYTES
+                        || entriesSinceSnapshot >= MIN_SNAPSHOT_INTERVAL_ENTRIES)) {
+            entriesSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
             Thread.ofPlatform().name("raft-snapshot").daemon().start(this::requestSnapshot);
         }
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
-    /** Ratis triggers snapshots only by the number of entries. The request blocks until the updater thread serves it. */
+    /** Ratis triggers snapshots without regard to their size. The request blocks until the updater thread serves it. */
     private void requestSnapshot() {
         try {
             getServer()
@@ -162,6 +171,7 @@ final class RatisStateMachine extends BaseStateMachine {
             throw exception;
         }
         bytesSinceSnapshot = 0;
+        entriesSinceSnapshot = 0;
         snapshotBytes = Files.size(file);
         latestSnapshot = snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), position));
         return position.getIndex();

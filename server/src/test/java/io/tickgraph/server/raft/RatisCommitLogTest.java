@@ -88,6 +88,23 @@ class RatisCommitLogTest {
     }
 
     @Test
+    void entriesThatOutgrowTheStateTriggerAnEarlySnapshot() throws Exception {
+        try (var cluster = new TestCluster(directory, 2)) {
+            cluster.snapshotIntervalEntries = RaftSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES;
+            cluster.start("A", "B");
+            assertTrue(cluster.bootstrap());
+            cluster.commitValues("A", 300);
+            TestCluster.waitUntil(
+                    "B has a snapshot",
+                    () -> !cluster.findFiles("B", "snapshot.").isEmpty());
+
+            cluster.stop("A", "B");
+            cluster.start("A", "B");
+            cluster.assertAllValuesPresent("A", "B");
+        }
+    }
+
+    @Test
     void commandSizeIsLimited() throws Exception {
         try (var cluster = TestCluster.createRunning(directory, 2)) {
             assertEquals(Optional.empty(), cluster.propose("A", ValueListMachine.OVERSIZED_VALUE));

@@ -41,6 +41,7 @@ final class TestCluster implements AutoCloseable {
     final Map<String, HostAndPort> addresses = new ConcurrentHashMap<>();
     final Set<String> isolatedNames = ConcurrentHashMap.newKeySet();
     final List<String> haltReasons = new CopyOnWriteArrayList<>();
+    int snapshotIntervalEntries = SNAPSHOT_INTERVAL_ENTRIES;
     volatile Duration voteDelay = Duration.ZERO;
     /** Whether the append that makes its receiver a voter is lost. */
     volatile boolean dropsAdmissions;
@@ -92,7 +93,7 @@ final class TestCluster implements AutoCloseable {
     void start(String... names) throws IOException {
         for (String name : names) {
             var settings = new RaftSettings(
-                    name, "127.0.0.1", addresses, getDirectory(name), credentials, SNAPSHOT_INTERVAL_ENTRIES);
+                    name, "127.0.0.1", addresses, getDirectory(name), credentials, snapshotIntervalEntries);
             logs.put(
                     name,
                     new RatisCommitLog<>(
