@@ -55,11 +55,7 @@ public final class JvmOptions {
                 "-XX:NewSize=256m",
                 "-XX:MaxNewSize=256m",
                 "-XX:MinHeapFreeRatio=60",
-                "-XX:MaxHeapFreeRatio=100",
-                // Ten times the defaults, at which C2 takes a third of a start's CPU time. See journal/restart-time.md.
-                "-XX:Tier4InvocationThreshold=50000",
-                "-XX:Tier4CompileThreshold=150000",
-                "-XX:Tier4BackEdgeThreshold=400000");
+                "-XX:MaxHeapFreeRatio=100");
     }
 
     /** Returns the heap limit of each process in which the worker executes a model jar. */
