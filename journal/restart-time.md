@@ -76,6 +76,8 @@ A machine's workers used 26.5 of its 30.6 CPU seconds: 15.6 in the three without
 | The chosen changes and the higher thresholds | 10.5, 11.0, 11.3 |
 | Also start-up caches | 9.3, 9.3, 9.5 |
 
+On a new cluster, the chosen changes alone took 11.5, 11.1, 13.2 s, alternating with 13.3, 13.6, 15.9 s before them.
+
 The higher thresholds may slow every run's warm-up. Six simultaneous pairs of local runs of 3,000 ticks had 136, 198, 150, 180, 149 and 151
 ticks/s without them, and 123, 152, 179, 157, 151 and 150 with them. That is inconclusive, and restarts are rare, so they stay off until the
 main job has been measured with them.
