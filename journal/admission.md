@@ -176,7 +176,7 @@ That left a jar that the kernel kills beside built-in runs only, which a lower l
 | Give the jar its machines alone after one kill | Not built. One kill would keep even small runs out for days |
 | **Each kill halves the memory that its reservation leaves to others** | Chosen. The ordinary queue then decides who waits, and a jar that cannot fit ends up alone, where kills count |
 
-It needs no new message. The leader ranks the machine's other runs before a worker's jars, so a rank above 0 shows a neighbour, and the worker reports a limit of 0
+It needs no new message. On a shared machine the leader's ranks start at 1, so a rank above 0 shows a neighbour, and the worker reports a limit of 0
 until the run is pre-empted. On a local cluster with a mock of `/proc/vmstat`, a jar that was killed whenever it passed 400 MB was queued beside a built-in
 run. With a high priority it pre-empted that run and advanced; when the kills continued it failed, and the other run resumed.
 

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * follows the measured use. Immutable. See journal/admission.md.
  */
 public final class ProcessMemory {
+    /** A sentinel in the result of {@link #rankRuns}. No run has this id. */
+    static final long SHARED_MACHINE_ID = 0;
+
     private final Map<String, Long> limitBytesByWorker = new HashMap<>();
 
     /** By run id and worker name. A process that exceeds the limit by itself counts with the limit; its worker ends it. */
@@ -44,22 +47,20 @@ public final class ProcessMemory {
     }
 
     /**
-     * Returns the ids of the active runs that compete for the memory of the machine of {@code worker}. Those that it cannot
-     * evict come first, so a jar that is first and the worker's only one has the machine to itself.
+     * Returns the ids of the active runs of {@code worker} in their order of precedence. If several runs use the memory of its
+     * machine, {@link #SHARED_MACHINE_ID} precedes them, so that a run has rank 0 only if it has the machine to itself.
      */
     public static List<Long> rankRuns(
             ClusterState state, WorkerCapacity worker, Stream<WorkerCapacity> machineWorkers) {
-        List<Long> jarRunIds = streamActiveRuns(state, worker.runs().stream())
-                .filter(run -> run.getSpec().modelJar().isPresent())
-                .sorted(orderByPrecedence(state))
-                .map(RunRecord::id)
-                .toList();
         Stream<WorkerCapacity.RunUsage> usages = machineWorkers
                 .flatMap(capacity -> capacity.runs().stream())
                 .filter(usage -> usage.memoryBytes() > 0 || usage.processBytes() > 0);
-        Stream<Long> otherRunIds =
-                streamActiveRuns(state, usages).map(RunRecord::id).filter(id -> !jarRunIds.contains(id));
-        return Stream.concat(otherRunIds.distinct(), jarRunIds.stream()).toList();
+        boolean isShared =
+                streamActiveRuns(state, usages).map(RunRecord::id).distinct().count() > 1;
+        Stream<Long> runIds = streamActiveRuns(state, worker.runs().stream())
+                .sorted(orderByPrecedence(state))
+                .map(RunRecord::id);
+        return (isShared ? Stream.concat(Stream.of(SHARED_MACHINE_ID), runIds) : runIds).toList();
     }
 
     private static Stream<RunRecord> streamActiveRuns(ClusterState state, Stream<WorkerCapacity.RunUsage> usages) {

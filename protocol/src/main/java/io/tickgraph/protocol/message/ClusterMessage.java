@@ -21,7 +21,7 @@ public sealed interface ClusterMessage extends Message {
      *
      * @param obsoleteRunIds the worker's runs that are retired or deleted
      * @param suspendedRunIds those that are pre-empted
-     * @param activeRunIds the active runs of the machine, in their order of precedence for memory
+     * @param activeRunIds those that are active, in their order of precedence; after the sentinel 0 if runs share the machine
      * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
      */
     record HeartbeatReply(

@@ -67,10 +67,19 @@ class KilledJarTest {
         WorkerCapacity alone = createCapacity(MEMORY_BYTES, List.of(jarId));
         WorkerCapacity sibling = createCapacity(MEMORY_BYTES, List.of(builtInId));
 
-        assertEquals(List.of(builtInId, jarId), ProcessMemory.rankRuns(fixture.state, shared, Stream.of(shared)));
         assertEquals(
-                List.of(builtInId, jarId), ProcessMemory.rankRuns(fixture.state, alone, Stream.of(alone, sibling)));
+                List.of(ProcessMemory.SHARED_MACHINE_ID, jarId, builtInId),
+                ProcessMemory.rankRuns(fixture.state, shared, Stream.of(shared)));
+        assertEquals(
+                List.of(ProcessMemory.SHARED_MACHINE_ID, jarId),
+                ProcessMemory.rankRuns(fixture.state, alone, Stream.of(alone, sibling)));
         assertEquals(List.of(jarId), ProcessMemory.rankRuns(fixture.state, alone, Stream.of(alone, alone)));
+
+        fixture.applyCommand(new Command.SetPriority(builtInId, Priority.HIGH));
+
+        assertEquals(
+                List.of(ProcessMemory.SHARED_MACHINE_ID, builtInId, jarId),
+                ProcessMemory.rankRuns(fixture.state, shared, Stream.of(shared)));
     }
 
     private long submitRun(long memoryMib, boolean isJar) {

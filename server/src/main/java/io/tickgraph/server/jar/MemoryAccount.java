@@ -12,8 +12,8 @@ final class MemoryAccount {
     final AtomicLong peakBytes = new AtomicLong();
 
     /**
-     * The processes of the lowest ranks keep their memory. The machine's runs that have no process on this worker take the
-     * first ranks.
+     * The processes of the lowest ranks keep their memory. A run has rank 0 only if no other run uses the memory of its
+     * machine.
      */
     volatile int rank = UNKNOWN_RANK;
 
@@ -21,7 +21,7 @@ final class MemoryAccount {
         this.isSecond = isSecond;
     }
 
-    boolean hasPrecedingRun() {
+    boolean isMachineShared() {
         int currentRank = rank;
         return currentRank > 0 && currentRank != UNKNOWN_RANK;
     }

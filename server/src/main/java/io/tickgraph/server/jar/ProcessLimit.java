@@ -80,7 +80,7 @@ final class ProcessLimit {
         if (usedBytes == 0) {
             List<MemoryAccount> accounts = accountGroups.stream()
                     .flatMap(Set::stream)
-                    .filter(MemoryAccount::hasPrecedingRun)
+                    .filter(MemoryAccount::isMachineShared)
                     .toList();
             killedAccounts.addAll(accounts);
             return !accounts.isEmpty();
