@@ -39,6 +39,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [Several model classes in one JVM](model-specialization.md)
 - [Regional triggers and any number of closures](regional-triggers.md)
 - [One run per result directory](result-directories.md)
+- [Verifying a results directory](verifying-result-directories.md)
 - [Result files](result-files.md)
 - [Streaming result tables](result-streaming.md)
 - [Sampling transmissions at the sender](sampling.md)
@@ -77,6 +78,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 
 - [When logs and checkpoints are sent](background-traffic.md)
 - [Pacing the traffic of runs that share a link](traffic-pacing.md)
+- [Small runs yield to a large one](deprioritized-runs.md)
 - [Client failover and safe retries](client-failover.md)
 - [Start-up time of commands](command-startup.md)
 - [Control traffic on 1,000 machines](control-traffic.md)
@@ -105,6 +107,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [Automatic snapshots](automatic-snapshots.md)
 - [Shards of 3 GB without standbys](heavy-recovery.md)
 - [Restarting a whole cluster](restart-time.md)
+- [Restarting all workers while the coordinators stay up](mass-restart.md)
 - [Backups on the coordinators](backups.md)
 - [Deleting blobs with soft state only](blob-deletion.md)
 - [Placing and transferring blobs](blob-transfer.md)

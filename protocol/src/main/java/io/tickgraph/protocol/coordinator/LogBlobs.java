@@ -38,9 +38,7 @@ final class LogBlobs {
     /** The disk space that these blobs leave to the commit log. */
     static final long DISK_RESERVE_BYTES = 256L << 20;
 
-    /** No replication job waits for these copies; the next poll finds them in the inventories. */
     private final RunServices services;
-
     private final Environment environment;
     private final BlobNode blobs;
     private final ThrottledLogger logger;
@@ -118,6 +116,7 @@ final class LogBlobs {
         } else if (hasQuorum && (targetAddresses.isEmpty() || elapsedNanos > ALL_COPIES_TIMEOUT_NANOS)) {
             callback.accept(Optional.of(blob));
         } else {
+            // No replication job waits for these copies; the next poll finds them in the inventories.
             var request = new BlobMessage.Retain(
                     BlobMessage.Retain.NO_JOB_ID, blob, sourceAddresses, false, BlobClaim.UNKNOWN);
             if (!sourceAddresses.isEmpty()) {
