@@ -37,6 +37,7 @@ final class ApiCoverageTest {
             "ModelBuilder.requireCorrectedRule",
             "ModelBuilder.requireVertexId",
             "ModelBuilder.setCalendar",
+            "ModelBuilder.setExpectedTraffic",
             "ModelDefinition",
             "Models",
             "Parameter",
