@@ -362,3 +362,42 @@ workers directly after a snapshot, whose tick was the committed one in one trial
 event, which keeps only the first reason of a pause. The test now depends on none of the three.
 
 A blob that is damaged before its rename counts as verified. That is no defect: it equals damage directly after a verification, and every reader checks the hash again.
+
+## With deprioritized runs and the rules for mass restarts
+
+| Round | Build | Seed | Faults for | Faults | Requests | Runs | Ticks | Outcome |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 15 | 2d4b1252 | 7351 | 720 s | 224 | 54,268 | 63 | 32,696 | No violation |
+| 16 | The same, patched | 9173 | 300 s | 172 | 35,611 | 37 | 18,005 | No violation |
+
+Both ran on 8 cores beside the test suite, and the check was unchanged. Round 15 also compared 30,290 of its ticks with the reference engine of 0.2.0.
+
+Neither the check nor the simulation deprioritizes a run: the check has no run of 1 GiB, and the simulation ignores `setDeprioritizedRuns` and the order of `TickTask`s.
+Round 16 therefore used a patch, which is not kept:
+
+- Half of the runs were deprioritized, and the halves alternated every 7 s. The limit was 1 MB/s per thread, and a flow was heavy from a backlog of 8 KiB.
+- `executeAfterCallback` halted the process if called outside a callback, where its task could have waited indefinitely. It never did.
+- The commit log took a snapshot every 16 entries, and had segments of 32 KiB. Leaders sent 16 snapshots.
+
+Its one `divergence` event directly followed a bit flip in that shard. Faults beside a large run that saturates the CPUs remain unchecked.
+
+Reading found no defect.
+
+| Suspicion | Why it is wrong |
+|---|---|
+| A removed unconfirmed member holds a copy that a commit counted | A commit counts only members that have confirmed their placement. An orphaned replica is deleted only beside three complete ones |
+| `awaitsReturningHolders` waits forever if no holder is left | `PrimaryRule` still reports the missing replica, and the snapshot of the recovery ends the wait |
+| A timeout fails a deprioritized jar | A tick has no timeout, an overdue call is measured in CPU time, and the kill of a paused process is not counted |
+| A run outweighs its own recovery or second execution | The recovery precedes it, and the second execution has its `CpuShare` |
+| The rate limit makes peers appear unreachable | Requests and acknowledgements are never paced |
+| A received snapshot replaces the directory in which a member is writing its own | Not excluded, but the failed write only stops that Raft member, as any storage error does |
+| Records of 0.2.0 are misread | The appended `minMachineBytes` is read as 0. A stored `tickLogBytes` is the former upper bound, which affects only disk estimates |
+
+| Changed test | Verdict |
+|---|---|
+| `ArchiveTest`'s recovery, 21bdb902 against the version before d5e2a63e | Stricter: the same four disks are lost, and it also requires the pause at the committed tick and its recomputation. The surviving worker now restarts, so it keeps no executors |
+| `MemoryCorruptionTest`'s globals from an unverified result | Stricter: the eight former trials keep their comparison, and eight forced ones must each discard ticks, instead of one in all |
+| `TickTasksTest`, deleted with its class | Its orders and its deadlock are now in `FairTaskQueueTest` and `NodeRuntimeTest` |
+| The deferral of log records, now in `VerificationQueueTest` | Follows the changed timer, which it requires to expire after exactly 50 ms |
+| The simulation's graph without its origin | Keeps the former workload |
+| Browser tests are skipped without `chromedriver` | `.ci/run` fails without it |
