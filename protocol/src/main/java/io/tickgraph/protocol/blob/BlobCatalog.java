@@ -108,6 +108,11 @@ public final class BlobCatalog implements BlobLocations {
     }
 
     @Override
+    public void cancelReplication(BlobClaim claim) {
+        replicator.cancelJobs(claim);
+    }
+
+    @Override
     public void renewClaim(List<BlobRef> blobs, BlobClaim claim) {
         index.refreshLiveness();
         for (BlobRef blob : blobs) {

@@ -28,6 +28,9 @@ public interface BlobLocations {
      */
     void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, BlobClaim claim, Consumer<Boolean> callback);
 
+    /** Ends the {@link #replicateBlobs} calls of {@code claim} without their callbacks. */
+    void cancelReplication(BlobClaim claim);
+
     /** Asks the live workers that hold {@code blobs} to confirm them again, which restarts their retention periods. */
     void renewClaim(List<BlobRef> blobs, BlobClaim claim);
 }

@@ -14,6 +14,7 @@ import io.tickgraph.storage.Disk;
 import io.tickgraph.storage.MappedFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -201,6 +202,19 @@ public final class BlobNode implements LocalBlobs {
                 reporter.recordChange(blob);
             }
         }
+    }
+
+    /** Ends the pending requests for copies that {@code runId} claims, as if their leases had expired. */
+    public void cancelRetains(long runId) {
+        var cancelledBlobs = new ArrayList<BlobRef>();
+        pendingRetains.forEach((blob, requesters) -> {
+            requesters.keySet().removeIf(requester -> requester.claim().runId() == runId);
+            if (requesters.isEmpty()) {
+                cancelledBlobs.add(blob);
+            }
+        });
+        cancelledBlobs.forEach(pendingRetains::remove);
+        cancelledBlobs.forEach(this::updateFetch);
     }
 
     private void updateFetch(BlobRef blob) {

@@ -90,6 +90,10 @@ final class ReplicationJob {
         allHeldNanos = progressNanos;
     }
 
+    BlobClaim getClaim() {
+        return claim;
+    }
+
     void handleStatus(BlobMessage.RetainStatus status) {
         BlobRequests blobRequests = requestsByBlob.get(status.blob());
         Optional<CopyRequest> request =

@@ -72,6 +72,10 @@ final class Replicator {
         scheduleAdvance();
     }
 
+    void cancelJobs(BlobClaim claim) {
+        jobs.values().removeIf(running -> running.job().getClaim().equals(claim));
+    }
+
     void handleStatus(BlobMessage.RetainStatus status) {
         RunningJob running = jobs.get(status.jobId());
         if (running != null) {

@@ -124,6 +124,7 @@ public final class RunCoordinator {
 
     public void stop() {
         trace.flushLines();
+        archiver.cancelReplication();
         scope.close(() -> {});
     }
 

@@ -127,6 +127,7 @@ public final class Worker implements Node {
             heartbeatIntervalNanos = reply.intervalNanos();
 
             services.transfers().setSharingWorkerCount(reply.busyWorkerCount());
+            reply.obsoleteRunIds().forEach(blobs::cancelRetains);
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
                     .forEach(runId -> getSlot(runId).deleteRun());

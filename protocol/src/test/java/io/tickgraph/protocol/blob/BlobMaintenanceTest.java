@@ -35,6 +35,23 @@ class BlobMaintenanceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 1", "2, 3"})
+    void stopsTransfersOnlyOfTheCancelledRun(long cancelledRunId, int expectedCount) {
+        var small = new BlobCluster(1, 1, 3, 1);
+        small.linkBytesPerSecond = 4_000_000;
+        BlobRef snapshot = small.workers.getFirst().storeBlob(BlobCluster.generateContent(2, 4_000_000));
+        small.runFor(Duration.ofSeconds(1));
+        BlobCatalog catalog = small.coordinators.getFirst().catalog;
+        catalog.replicateBlobs(List.of(snapshot), true, new BlobClaim(1, 1), _ -> {});
+        small.runFor(Duration.ofMillis(200));
+
+        catalog.cancelReplication(new BlobClaim(cancelledRunId, 1));
+        small.workers.forEach(worker -> worker.node.cancelRetains(cancelledRunId));
+        small.runFor(Duration.ofSeconds(20));
+        assertEquals(expectedCount, small.countHoldingMachines(snapshot));
+    }
+
+    @ParameterizedTest
     @CsvSource({"c0 c1, c2", "c0 c2, c1", "c1 c2, c0", "c0 c1 c2, c."})
     void prefersACoordinatorWithoutRunsForTheBackup(String busyNames, String expectedPattern) {
         cluster.busyCoordinatorNames.addAll(List.of(busyNames.split(" ", -1)));

@@ -145,6 +145,11 @@ public final class Archiver {
         }
     }
 
+    /** Called when the epoch ends, after which no unregistered blob of it can get a reference. */
+    public void cancelReplication() {
+        locations.cancelReplication(BlobClaim.createFor(jobs.getEpoch()));
+    }
+
     /** Prevents the deletion of blobs whose registration is delayed, as by a pause of the run or by a slow disk. */
     private void renewClaims(Set<BlobRef> previouslyPending) {
         List<BlobRef> pending = Stream.concat(replicatingParts.stream(), snapshotter.listPendingBlobs().stream())
