@@ -101,7 +101,8 @@ public final class ShardRunner {
         faults.withdrawObsoleteMismatch();
         boolean needsExecutor = isAssigned() && faults.findFault() == null;
         LoadedShard loaded = slot.findLoaded();
-        if (!needsExecutor || loaded != null) {
+        // Without memory there is no further attempt, so an error would outlast its cause.
+        if (!needsExecutor || loaded != null || slot.lacksMemory()) {
             faults.clearExecutorError();
         }
         if (!needsExecutor || (loaded != null && slot.isIdle() && !replica.contains(loaded.getVerifiedPosition()))) {
