@@ -93,6 +93,8 @@ final class SimulatedDisk implements Disk {
         }
         String path = world.drawElement(paths);
         Inode inode = Objects.requireNonNull(files.get(path));
+        // This may be the only copy of a blob, before its rename.
+        world.recordBlob(Arrays.copyOf(inode.content, inode.sizeBytes));
         int offset = world.random.nextInt(inode.sizeBytes);
         switch (world.random.nextInt(4)) {
             case 0 -> inode.sizeBytes = offset;
@@ -159,7 +161,7 @@ final class SimulatedDisk implements Disk {
     public void renamePath(String sourcePath, String targetPath) throws IOException {
         countModification();
         Inode inode = getInode(sourcePath);
-        world.recordBlob(targetPath, Arrays.copyOf(inode.content, inode.sizeBytes));
+        world.recordBlob(Arrays.copyOf(inode.content, inode.sizeBytes));
         files.put(targetPath, inode);
         files.remove(sourcePath);
     }

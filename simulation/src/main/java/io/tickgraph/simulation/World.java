@@ -38,11 +38,9 @@ final class World {
         random = new SplittableRandom(seed);
     }
 
-    /** Ignores a file whose path does not match its hash, such as a blob that was damaged before its rename. */
-    void recordBlob(String path, byte[] content) {
-        if (!blobContents.containsKey(path) && path.equals(BlobFiles.getPath(BlobFiles.computeReference(content)))) {
-            blobContents.put(path, content);
-        }
+    /** Records {@code content} under the path of its own hash, so that a damaged copy never stands for its blob. */
+    void recordBlob(byte[] content) {
+        blobContents.putIfAbsent(BlobFiles.getPath(BlobFiles.computeReference(content)), content);
     }
 
     boolean drawChance(double probability) {
