@@ -38,6 +38,8 @@ final class SimulatedCluster implements AutoCloseable {
     /** For each run, the tick of the latest request to store a shard's snapshot. */
     final Map<Long, Integer> lastSnapshotTickByRun = new HashMap<>();
 
+    final Map<String, String> lastExecutorErrorByWorker = new HashMap<>();
+
     int minRelayWorkerCount;
 
     int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
@@ -55,6 +57,7 @@ final class SimulatedCluster implements AutoCloseable {
         network = new SimulatedNetwork(world, hosts, (host, message) -> {
             if (message instanceof Report.Status status) {
                 durability.checkStatus(host, status);
+                lastExecutorErrorByWorker.put(host.name, status.executorError());
             } else if (message instanceof PeerMessage.Bundle bundle
                     && bundle.relayVersion() == Order.Release.NO_RELAY) {
                 world.recordPath("observed: frames relayed", host.name);

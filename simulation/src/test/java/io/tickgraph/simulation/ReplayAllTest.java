@@ -29,6 +29,25 @@ class ReplayAllTest {
         assertEquals(Map.of(), sweep.failures(), "Reproduce a seed with: simulation/run SEED 1 -Dtrace=true");
     }
 
+    /** While no executor starts, a second one can reserve the memory that its primary takes afterwards. */
+    @Test
+    void reportsNoStartFailureOfSecondExecutorWithoutMemory() {
+        for (long faultMillis = 1000; faultMillis < 3000; faultMillis += 130) {
+            try (var script = startRun(1, 6)) {
+                Host worker = script.cluster.workers.getFirst();
+                script.runUntilTick(20);
+                worker.kill();
+                worker.cannotStartExecutors = true;
+                worker.start();
+                script.runFor(faultMillis * 1_000_000);
+                worker.cannotStartExecutors = false;
+                script.finishRuns();
+
+                assertEquals(Map.of(worker.name, ""), script.cluster.lastExecutorErrorByWorker);
+            }
+        }
+    }
+
     /** A worker with memory for {@code 6 / machineCount} shards has none for a second executor. */
     @ParameterizedTest
     @CsvSource({"1, 6", "1, 8", "1, 12", "3, 2", "3, 3", "3, 12"})
