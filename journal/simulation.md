@@ -75,3 +75,12 @@ The same 100,000 seeds pass with both fixes.
 ## 100,000 seeds on the rebuilt protocol
 
 At fb99e50, three of the seeds 0 to 99,999 [left a run stuck](admission.md). All pass at f4c48d5.
+
+## 100,000 seeds with the block engine
+
+Two seeds failed at 2d4b1252. Each passes on that commit with the two fixes alone.
+
+| Seed | Bug | Fix |
+|--:|---|---|
+| -729266 | A second executor failed to start, and then had no memory for another attempt. Its worker kept reporting the error and was avoided, so a run on two machines never got its second replica | The error is forgotten while the executor lacks memory; `reportsNoStartFailureOfSecondExecutorWithoutMemory` |
+| 724984 | In the checker: the only copy of a snapshot was damaged before its rename, so its content was unknown | The content is recorded before the damage |

@@ -81,3 +81,12 @@ and a comparison with and without pacing on fast links.
 - Runs with less than 1 MiB per worker and tick are never paced, and can queue that much.
 - The window follows all peers together. One slow receiver among many fast ones does not close it.
 - `TransferScheduler` remains, because it also budgets the disk and throttles the repairs of a run that is alone.
+
+## A deleted run's snapshot
+
+One check that deleted runs stop sending failed on a loaded machine, with 25 MB after 3 s against a limit of 20. Load was not the cause: in five
+more trials a link of 300 Mbit/s stayed full for 3.0 to 3.6 s. We suspected socket buffers, which held 2 MB, and duplicate blob chunks, which took
+under 1 MB per peer. The traffic was the replication of an automatic snapshot of 62 MB, whose job outlived its run.
+
+The end of an epoch now cancels its replication jobs, and a worker drops a deleted run's requests instead of waiting 5 s for their leases. Sending then
+ended after 0.3 s, in one trial.
