@@ -90,3 +90,5 @@ under 1 MB per peer. The traffic was the replication of an automatic snapshot of
 
 The end of an epoch now cancels its replication jobs, and a worker drops a deleted run's requests instead of waiting 5 s for their leases. Sending then
 ended after 0.3 s, in one trial.
+
+The first version could stop all replication of a coordinator: cancelling its last job left an advance marked as scheduled. Two simulation seeds found that.

@@ -74,6 +74,7 @@ final class Replicator {
 
     void cancelJobs(BlobClaim claim) {
         jobs.values().removeIf(running -> running.job().getClaim().equals(claim));
+        isAdvanceScheduled &= !jobs.isEmpty(); // Without jobs, the pending timer does nothing.
     }
 
     void handleStatus(BlobMessage.RetainStatus status) {

@@ -34,6 +34,15 @@ class BlobMaintenanceTest {
         assertEquals(4, cluster.countFiles());
     }
 
+    @Test
+    void replicatesAfterTheOnlyJobIsCancelledBeforeItsFirstRequest() {
+        BlobCatalog catalog = cluster.coordinators.getLast().catalog;
+        catalog.replicateBlobs(List.of(blob), true, new BlobClaim(1, 1), _ -> {});
+        catalog.cancelReplication(new BlobClaim(1, 1));
+        cluster.runFor(Duration.ofSeconds(1));
+        assertTrue(cluster.replicateBlobs(List.of(blob)));
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 3"})
     void stopsTransfersOnlyOfTheCancelledRun(long cancelledRunId, int expectedCount) {
