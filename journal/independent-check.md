@@ -401,3 +401,8 @@ Reading found no defect.
 | The deferral of log records, now in `VerificationQueueTest` | Follows the changed timer, which it requires to expire after exactly 50 ms |
 | The simulation's graph without its origin | Keeps the former workload |
 | Browser tests are skipped without `chromedriver` | `.ci/run` fails without it |
+
+## Round 17
+
+It ran on e7d0ae1a with seed 7319, and was stopped after 160 faults, before its history was checked. It has no verdict. Its review found the
+[stalled replication](traffic-pacing.md#a-deleted-runs-snapshot), and accepted that the simulation records a blob's content before damaging it.

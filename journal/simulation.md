@@ -76,9 +76,9 @@ The same 100,000 seeds pass with both fixes.
 
 At fb99e50, three of the seeds 0 to 99,999 [left a run stuck](admission.md). All pass at f4c48d5.
 
-## 100,000 seeds with the block engine
+## Seeds with the block engine
 
-Two seeds failed at 2d4b1252. Each passes on that commit with the two fixes alone.
+Two of 68,000 seeds failed at 2d4b1252. Each passes on that commit with the two fixes alone.
 
 | Seed | Bug | Fix |
 |--:|---|---|
