@@ -62,6 +62,11 @@ public record ClusterState(
         return formatVersion < 3;
     }
 
+    /** Returns whether all commands so far have format version 1, 2 or 3, whose rules then apply. */
+    public boolean isBeforeVersionFour() {
+        return formatVersion < 4;
+    }
+
     /** Returns the approximate encoded size of the runs. */
     public long estimateSizeBytes() {
         return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum();

@@ -26,6 +26,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 switch (command) {
                     case Command.FromVersionOne _ -> 0;
                     case Command.FromVersionTwo _ -> 2;
+                    case Command.FromVersionThree _ -> 3;
                     default -> VersionedCodec.FORMAT_VERSION;
                 });
         if (previous.isVersionOne() && !state.isVersionOne()) {
@@ -40,6 +41,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         return switch (command) {
             case Command.FromVersionOne(Command decoded) -> applyCommand(state, decoded);
             case Command.FromVersionTwo(Command decoded) -> applyCommand(state, decoded);
+            case Command.FromVersionThree(Command decoded) -> applyCommand(state, decoded);
             case Command.Fenced fenced ->
                 state.isFenced(fenced.readSequence(), fenced.keys()) ? state : applyCommand(state, fenced.command());
             case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
@@ -281,6 +283,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         return switch (VersionedCodec.getVersion(encoded)) {
             case 1 -> new Command.FromVersionOne(command);
             case 2 -> new Command.FromVersionTwo(command);
+            case 3 -> new Command.FromVersionThree(command);
             default -> command;
         };
     }

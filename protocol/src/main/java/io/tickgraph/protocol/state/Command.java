@@ -33,6 +33,10 @@ public sealed interface Command {
     @StoredTag(0x7c1d52e2)
     record FromVersionTwo(Command command) implements Command {}
 
+    /** The same, for format version 3. */
+    @StoredTag(0x3b9e64a1)
+    record FromVersionThree(Command command) implements Command {}
+
     /** Deletes a graph that no run uses. */
     @StoredTag(0x151fd1a7)
     record DeleteGraph(String graphId) implements Command {}

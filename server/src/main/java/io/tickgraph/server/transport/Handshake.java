@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class Handshake {
     static final int MAX_ADDRESS_BYTES = 264;
     private static final int MAGIC = 0x54474E50;
-    private static final int PROTOCOL_VERSION = 2;
+    private static final int PROTOCOL_VERSION = 3;
     private static final int NONCE_BYTES = 16;
     private static final int ADDRESS_OFFSET = 2 * Integer.BYTES + NONCE_BYTES;
     private static final int HELLO_BYTES = ADDRESS_OFFSET + MAX_ADDRESS_BYTES;
