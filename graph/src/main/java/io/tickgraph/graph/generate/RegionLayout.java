@@ -60,6 +60,14 @@ final class RegionLayout {
             localEdgeCounts[region] = hasLocalPairs
                     ? regionEdgeCount - Arrays.stream(cutEdgeCounts[region]).sum()
                     : 0;
+            checkInput(
+                    spec.vertexCount() == 1
+                            || localEdgeCounts[region]
+                                            + Arrays.stream(cutEdgeCounts[region])
+                                                    .sum()
+                                    == regionEdgeCount,
+                    "Shard %d has one person and no adjacent shard with people, so its edges have no destination. Decrease --shards, or omit --adjacent-only.",
+                    region);
         }
     }
 

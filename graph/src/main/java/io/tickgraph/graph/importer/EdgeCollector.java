@@ -1,5 +1,7 @@
 package io.tickgraph.graph.importer;
 
+import static io.tickgraph.graph.InputChecks.checkInput;
+
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.spill.RecordStore;
@@ -26,6 +28,9 @@ final class EdgeCollector {
         weightParser = new NumberParser(context.options().usesDecimalComma);
         this.hasWeights = hasWeights && !ImportOptions.NO_COLUMN.equals(context.options().weightColumn);
         this.hasLayers = hasLayers && !ImportOptions.NO_COLUMN.equals(context.options().layerColumn);
+        checkInput(
+                this.hasWeights || context.options().weightScale == 1,
+                "--weight-scale multiplies the weights, but the edges have none. Set --weight-column, or omit --weight-scale.");
         storesLayerFirst = context.options().storesLayerFirst;
         store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0));
     }

@@ -2,6 +2,7 @@ package io.tickgraph.graph.importer;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
+import io.tickgraph.graph.table.PartitionedTable;
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TextLayout;
@@ -9,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -25,10 +28,11 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 "%s: an edge list needs a source and a target column. %s Set --delimiter, or --skip-lines if a title precedes the table.",
                 describeFirstRow(table),
                 ColumnRole.describeColumns(table));
-        int source = ColumnRole.SOURCE.findColumn(table, options.sourceColumn);
-        int target = ColumnRole.TARGET.findColumn(table, options.targetColumn);
-        int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn);
-        int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn);
+        IntPredicate isEnclosing = column -> PartitionedTable.isEnclosingColumn(table, column, options.edgePaths);
+        int source = ColumnRole.SOURCE.findColumn(table, options.sourceColumn, isEnclosing);
+        int target = ColumnRole.TARGET.findColumn(table, options.targetColumn, isEnclosing);
+        int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, isEnclosing);
+        int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn, isEnclosing);
         boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
                 ? format == ImportFormat.GRAPHALYTICS && table.getStoredColumnCount() == 3
                 : table.getStoredColumnCount() >= 3;
@@ -37,6 +41,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         }
         Deque<Integer> unused =
                 new ArrayDeque<>(new EdgeColumns(source, target, weight, layer).findUnusedColumns(table));
+        unused.removeIf(isEnclosing::test);
         int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
         if (unused.size() > unresolvedCount) {
             unused.removeIf(column -> column >= table.getStoredColumnCount() || hasRowNumbers(table, column));
@@ -56,6 +61,16 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         columns.validateColumns(table);
         columns.addNotes(table, context.notes());
         return columns;
+    }
+
+    /** Returns the same columns of a part that has the names {@code firstNames} in the order {@code partNames}. */
+    EdgeColumns reorderColumns(List<String> firstNames, List<String> partNames) {
+        IntUnaryOperator findIndex = column -> column < 0 ? column : partNames.indexOf(firstNames.get(column));
+        return new EdgeColumns(
+                findIndex.applyAsInt(source),
+                findIndex.applyAsInt(target),
+                findIndex.applyAsInt(weight),
+                findIndex.applyAsInt(layer));
     }
 
     private static boolean hasRowNumbers(Table table, int column) {

@@ -4,6 +4,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.InputFiles;
+import io.tickgraph.graph.table.LayoutHints.Content;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
 import io.tickgraph.graph.table.TextLayout;
@@ -14,35 +15,28 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Reads the formats with one edge per row: CSV and other delimited text, Parquet, SNAP, KONECT and Graphalytics. */
 final class EdgeListReader {
-    private static final Pattern SNAP_EDGE_COUNT = Pattern.compile("Nodes: *\\d+,? +Edges: *(\\d{1,18})");
-    private static final Pattern KONECT_EDGE_COUNT = Pattern.compile("(\\d{1,18})\\s+\\d+\\s+\\d+");
-
     private EdgeListReader() {}
 
     static EdgeCollector readEdges(
             List<Path> files, ImportFormat detectedFormat, boolean directed, ImportContext context) throws IOException {
-        KonectHeader konectHeader = KonectHeader.readHeader(context.options().toTextFile(files.getFirst()));
+        KonectHeader konectHeader = KonectHeader.readCommonHeader(files, context.options());
         konectHeader.checkOptions(files.getFirst(), context);
         ImportFormat format = konectHeader == KonectHeader.ABSENT ? detectedFormat : ImportFormat.SNAP;
         List<Table> tables = openTables(files, format, context);
         checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor an edge.", files.getFirst());
 
-        List<String> comments =
-                tables.getFirst().findLayout().map(TextLayout::comments).orElse(List.of());
-        checkInput(
-                context.options().directed != null
-                        || comments.stream()
-                                .noneMatch(comment ->
-                                        comment.toLowerCase(Locale.ROOT).startsWith("directed")),
-                "%s: a comment calls the graph directed, which SNAP also writes for undirected graphs that list each edge in both directions. "
-                        + "Set --directed if a row is one direction, or --undirected if a row is a contact in both directions.",
-                files.getFirst());
+        if (context.options().directed == null) {
+            tables.forEach(EdgeListReader::checkNotCalledDirected);
+        }
+        if (format == ImportFormat.CSV && context.options().hasHeader == null) {
+            TableOpener.checkNoPandasHeader(
+                    tables.getFirst(),
+                    "Set --header or --skip-lines 1 if it is the header, and otherwise --no-header.");
+        }
+        var declaredCounts = new DeclaredEdgeCounts(tables, konectHeader);
         List<EdgeColumns> columnsByPart = resolvePartColumns(tables, format, konectHeader, context);
         var collector = new EdgeCollector(
                 context,
@@ -67,6 +61,7 @@ final class EdgeListReader {
                             "the edge type",
                             "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
                 }
+                declaredCounts.countRow(part);
                 collector.addEdge(
                         sink,
                         row,
@@ -76,7 +71,7 @@ final class EdgeListReader {
                         columns.layer() < 0 ? "" : row.getField(columns.layer()));
             });
         });
-        checkEdgeCount(files.getFirst(), comments, konectHeader, collector.countEdges());
+        declaredCounts.checkCounts();
         return collector;
     }
 
@@ -88,20 +83,13 @@ final class EdgeListReader {
                 .indexOf("type");
     }
 
-    /** More rows than declared are valid, because some files count both directions of an edge once. */
-    private static void checkEdgeCount(Path file, List<String> comments, KonectHeader konectHeader, long rowCount) {
-        for (String comment : comments) {
-            Matcher matcher =
-                    (konectHeader == KonectHeader.ABSENT ? SNAP_EDGE_COUNT : KONECT_EDGE_COUNT).matcher(comment);
-            if (matcher.matches()) {
-                checkInput(
-                        Long.parseLong(matcher.group(1)) <= rowCount,
-                        "%s: a comment declares %s edges, but there are %d rows. Check that the file is complete, or skip the comment with --skip-lines.",
-                        file,
-                        matcher.group(1),
-                        rowCount);
-            }
-        }
+    private static void checkNotCalledDirected(Table table) {
+        checkInput(
+                table.findLayout().map(TextLayout::comments).orElse(List.of()).stream()
+                        .noneMatch(comment -> comment.toLowerCase(Locale.ROOT).startsWith("directed")),
+                "%s: a comment calls the graph directed, which SNAP also writes for undirected graphs that list each edge in both directions. "
+                        + "Set --directed if a row is one direction, or --undirected if a row is a contact in both directions.",
+                table.getFile());
     }
 
     private static List<Table> openTables(List<Path> files, ImportFormat format, ImportContext context)
@@ -112,9 +100,13 @@ final class EdgeListReader {
                         && ColumnRole.TARGET.occursIn(names, options.targetColumn))
                 || (!tables.isEmpty()
                         && !names.isEmpty()
-                        && names.equals(tables.getFirst().getColumnNames()));
+                        && sortNames(names).equals(sortNames(listStoredNames(tables.getFirst()))));
         for (Path file : files) {
-            Table table = new TableOpener(context).openEdgeTable(file, format, isKnownHeader);
+            boolean continuesHeader = !tables.isEmpty()
+                    && listStoredNames(tables.getFirst()).stream().anyMatch(name -> !name.isEmpty());
+            Table table = new TableOpener(context)
+                    .openEdgeTable(
+                            file, format, continuesHeader ? Content.CONTINUED_EDGES : Content.EDGES, isKnownHeader);
             if (table.getColumnCount() > 0) {
                 tables.add(table);
             } else {
@@ -135,13 +127,15 @@ final class EdgeListReader {
             checkInput(
                     table.getColumnCount() == firstTable.getColumnCount()
                             && (hasHeader
-                                    ? collectNames(table).equals(collectNames(firstTable))
+                                    ? haveMatchingNames(table, firstTable)
                                     : listPartitionNames(table).equals(listPartitionNames(firstTable))),
                     "%s has other columns than the first part, %s. %s",
                     table.getFile(),
                     firstTable.getFile(),
                     ColumnRole.describeColumns(table));
-            columnsByPart.add(hasHeader ? EdgeColumns.resolveColumns(table, format, konectHeader, context) : first);
+            List<String> firstNames = normalizeNames(firstTable.getColumnNames());
+            List<String> names = hasHeader ? normalizeNames(table.getColumnNames()) : firstNames;
+            columnsByPart.add(names.equals(firstNames) ? first : first.reorderColumns(firstNames, names));
         }
         return columnsByPart;
     }
@@ -152,9 +146,25 @@ final class EdgeListReader {
                 .toList();
     }
 
-    private static Set<String> collectNames(Table table) {
+    private static List<String> listStoredNames(Table table) {
         return table.getColumnNames().stream()
-                .map(name -> name.toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet());
+                .limit(table.getStoredColumnCount())
+                .toList();
+    }
+
+    /** Another order of the columns requires that each name occurs once. */
+    private static boolean haveMatchingNames(Table table, Table firstTable) {
+        List<String> names = normalizeNames(table.getColumnNames());
+        return names.equals(normalizeNames(firstTable.getColumnNames()))
+                || (sortNames(names).equals(sortNames(firstTable.getColumnNames()))
+                        && Set.copyOf(names).size() == names.size());
+    }
+
+    private static List<String> sortNames(List<String> names) {
+        return normalizeNames(names).stream().sorted().toList();
+    }
+
+    private static List<String> normalizeNames(List<String> names) {
+        return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
     }
 }

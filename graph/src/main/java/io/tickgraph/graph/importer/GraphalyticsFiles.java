@@ -31,8 +31,10 @@ final class GraphalyticsFiles {
         return collector;
     }
 
-    static Optional<Path> findVertexFile(Path edgeFile) {
-        return findSibling(edgeFile, ".v").or(() -> findSibling(edgeFile, ".v.gz"));
+    /** Returns the vertex list, its parts, or an empty list. */
+    static List<Path> findVertexFiles(Path edgeFile) throws IOException {
+        Optional<Path> file = findSibling(edgeFile, ".v").or(() -> findSibling(edgeFile, ".v.gz"));
+        return file.isPresent() ? List.of(file.get()) : InputFiles.listNumberedParts(resolveSibling(edgeFile, ".v"));
     }
 
     static Optional<Boolean> readDirected(Path edgeFile) throws IOException {
@@ -64,7 +66,11 @@ final class GraphalyticsFiles {
     }
 
     private static Optional<Path> findSibling(Path edgeFile, String extension) {
+        return Optional.of(resolveSibling(edgeFile, extension)).filter(Files::isRegularFile);
+    }
+
+    private static Path resolveSibling(Path edgeFile, String extension) {
         String baseName = InputFiles.getFileName(edgeFile).replaceFirst("(?i)\\.e(\\.\\d+)?(\\.gz)?$", "");
-        return Optional.of(edgeFile.resolveSibling(baseName + extension)).filter(Files::isRegularFile);
+        return edgeFile.resolveSibling(baseName + extension);
     }
 }

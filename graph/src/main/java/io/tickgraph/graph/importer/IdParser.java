@@ -13,6 +13,7 @@ final class IdParser {
     private final IdScheme scheme;
     private final @Nullable IdType declaredType;
     private final TextIdNumbering numbering;
+    private final IdPlausibility plausibility = new IdPlausibility();
     private volatile boolean hasNonNumericId;
     private volatile boolean hasSpelledInteger;
 
@@ -40,6 +41,9 @@ final class IdParser {
                     ? requestText(row, field)
                     : column.createError(row, String.valueOf(exception.getMessage()));
         }
+        if (declaredType == null) {
+            plausibility.recordInteger(row, column, number);
+        }
         if (declaredType != null || isCanonical(field)) {
             return VertexId.ofInteger(number);
         }
@@ -53,6 +57,11 @@ final class IdParser {
         return new VertexId(number, fingerprint, "");
     }
 
+    /** Rejects ids that the others show to be probably damaged. Call it after the last id. */
+    void checkPlausibility() {
+        plausibility.checkIds();
+    }
+
     /** Returns whether the ids are text only because of spellings such as 007, without the user having said so. */
     boolean separatesSpellings() {
         return declaredType == null && hasSpelledInteger && !hasNonNumericId;
@@ -63,6 +72,9 @@ final class IdParser {
             throw column.createError(row, "has more than " + MAX_TEXT_LENGTH + " characters.");
         }
         row.checkDecoded(column.description(), field);
+        if (declaredType == null) {
+            plausibility.recordText(row, column, field);
+        }
         if (!hasNonNumericId && !isCanonical(field.startsWith("-") ? field.substring(1) : field)) {
             if (!Numbers.isNumber(field)) {
                 hasNonNumericId = true;

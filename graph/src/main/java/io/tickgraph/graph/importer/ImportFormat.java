@@ -85,7 +85,8 @@ public enum ImportFormat {
     }
 
     private static String getExtension(Path file) {
-        String name = InputFiles.getFileName(file).toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+        String name =
+                InputFiles.getFileName(file).toLowerCase(Locale.ROOT).replaceFirst("((?<=\\.e)\\.\\d+)?(\\.gz)?$", "");
         return name.contains(".") ? name.substring(name.lastIndexOf('.') + 1) : "";
     }
 }

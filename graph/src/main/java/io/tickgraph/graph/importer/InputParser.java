@@ -29,8 +29,7 @@ final class InputParser {
         options = context.options();
         List<Path> givenPeopleFiles = InputFiles.findParts(options.peoplePaths);
         if (givenPeopleFiles.isEmpty() && format == ImportFormat.GRAPHALYTICS) {
-            peopleFiles = GraphalyticsFiles.findVertexFile(edgeFiles.getFirst()).stream()
-                    .toList();
+            peopleFiles = GraphalyticsFiles.findVertexFiles(edgeFiles.getFirst());
             if (peopleFiles.isEmpty()) {
                 context.notes().add("Found no .v file, so vertices without edges are absent. Give one with --people.");
             }
@@ -96,6 +95,7 @@ final class InputParser {
             case MATRIX_MARKET -> MatrixMarketReader.readEdges(edgeFiles.getFirst(), context);
             case METIS -> MetisReader.readEdges(edgeFiles.getFirst(), context);
         };
+        context.idParser().checkPlausibility();
         checkInput(context.vertexIndex().getVertexCount() > 0, "%s has a header but no edges.", edgeFiles.getFirst());
         AttributeRecords peopleFromEdges = socioPatternsReader.collectPeople();
         VertexIndex.Numbering numbering = context.vertexIndex().finishNumbering();

@@ -7,6 +7,7 @@ import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +24,22 @@ enum KonectHeader {
 
     private static final Pattern FIRST_LINE = Pattern.compile("(?i)%\\s*(sym|asym|bip)(\\s+\\w+)?");
 
-    static KonectHeader readHeader(TextFile file) throws IOException {
+    /** Returns the header of the first part, which the others may repeat or omit. */
+    static KonectHeader readCommonHeader(List<Path> parts, ImportOptions options) throws IOException {
+        KonectHeader first = readHeader(options.toTextFile(parts.getFirst()));
+        for (Path part : parts.subList(1, parts.size())) {
+            KonectHeader header = readHeader(options.toTextFile(part));
+            checkInput(
+                    header == ABSENT || header == first,
+                    "%s is declared %s in line 1, unlike the first part, %s. Import them separately.",
+                    part,
+                    header.name().toLowerCase(Locale.ROOT),
+                    parts.getFirst());
+        }
+        return first;
+    }
+
+    private static KonectHeader readHeader(TextFile file) throws IOException {
         Matcher line = FIRST_LINE.matcher(InputFiles.isParquet(file.path()) ? "" : LineReader.readFirstLine(file));
         return line.matches() ? valueOf(line.group(1).toUpperCase(Locale.ROOT)) : ABSENT;
     }

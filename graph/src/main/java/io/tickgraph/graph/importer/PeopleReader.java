@@ -54,6 +54,7 @@ final class PeopleReader {
         options = context.options();
         tables = openTables(files, context);
         Table first = tables.getFirst();
+        TableOpener.checkNoPandasHeader(first, "Give the file a header with column names.");
         columnNames = readColumnNames(
                 first, format == ImportFormat.SOCIOPATTERNS ? SocioPatternsReader.METADATA_COLUMNS : List.of());
         idColumn = findIdColumn(first, options);
@@ -112,12 +113,7 @@ final class PeopleReader {
         if (column < first.getStoredColumnCount()) {
             return column > 0 || !first.hasHeader() || !name.isEmpty();
         }
-        String value =
-                PartitionedTable.parsePartitions(options.peoplePaths.getFirst()).get(name);
-        return value == null
-                || options.peoplePaths.stream()
-                        .anyMatch(path -> !value.equals(
-                                PartitionedTable.parsePartitions(path).get(name)));
+        return !PartitionedTable.isEnclosingColumn(first, column, options.peoplePaths);
     }
 
     private boolean hasStringType(int column) {

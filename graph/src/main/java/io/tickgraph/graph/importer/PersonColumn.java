@@ -6,6 +6,7 @@ import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.Row;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,7 +76,7 @@ final class PersonColumn {
             return LOCALIZED_NUMBER.matcher(field).matches() ? Kind.LOCALIZED : Kind.TEXT;
         }
         if (isSignedInteger(field)) {
-            return Math.abs(number) < 0x1p63 ? Kind.INTEGER : Kind.CODE;
+            return new BigInteger(field).bitLength() < Long.SIZE ? Kind.INTEGER : Kind.CODE;
         }
         return number == Math.rint(number) && Math.abs(number) < MAX_EXACT_INTEGER ? Kind.INTEGER : Kind.FLOAT;
     }

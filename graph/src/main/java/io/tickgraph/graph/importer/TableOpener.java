@@ -7,6 +7,7 @@ import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.NetworkXTable;
 import io.tickgraph.graph.table.ParquetTable;
 import io.tickgraph.graph.table.PartitionedTable;
+import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TextLayout;
 import io.tickgraph.graph.table.TextTable;
@@ -30,6 +31,11 @@ final class TableOpener {
 
     /** {@code isKnownHeader} tests whether fields are the column names that {@code format} expects. */
     Table openEdgeTable(Path file, ImportFormat format, Predicate<List<String>> isKnownHeader) throws IOException {
+        return openEdgeTable(file, format, Content.EDGES, isKnownHeader);
+    }
+
+    Table openEdgeTable(Path file, ImportFormat format, Content content, Predicate<List<String>> isKnownHeader)
+            throws IOException {
         if (InputFiles.isParquet(file)) {
             return openParquet(file);
         }
@@ -41,12 +47,7 @@ final class TableOpener {
         TextTable table = openText(
                 file,
                 new LayoutHints(
-                        Content.EDGES,
-                        options.delimiter,
-                        skippedLineCount,
-                        options.hasHeader,
-                        isKnownHeader,
-                        hasTextIds));
+                        content, options.delimiter, skippedLineCount, options.hasHeader, isKnownHeader, hasTextIds));
         boolean mayMixWhitespace =
                 options.delimiter == null && (format != ImportFormat.CSV || table.getColumnCount() == 2);
         return PartitionedTable.addPartitionColumns(mayMixWhitespace ? table.withMixedWhitespace() : table);
@@ -67,6 +68,14 @@ final class TableOpener {
         return PartitionedTable.addPartitionColumns(openText(file, hints));
     }
 
+    /** Rejects the first part of a table if its line 1 is 0, 1, ..., which is also a common first row. */
+    static void checkNoPandasHeader(Table firstPart, String advice) {
+        if (firstPart.findLayout().filter(TextLayout::startsWithPositionalNames).isPresent()) {
+            throw Row.createError(
+                    firstPart.getFile(), 1, "the row could be data or the default header of pandas. " + advice);
+        }
+    }
+
     private Table openParquet(Path file) {
         return PartitionedTable.addPartitionColumns(new ParquetTable(file, options.encoding));
     }
@@ -79,13 +88,6 @@ final class TableOpener {
             context.notes()
                     .add("Ignored the text above the header in line " + (layout.firstDataLine() - 1) + " of " + fileName
                             + ".");
-        }
-        if (hints.hasHeader() == null && layout.startsWithPositionalNames()) {
-            context.notes()
-                    .add("Line 1 of " + fileName + " was read as data. If it is the default header of pandas, "
-                            + (hints.content() == Content.EDGES
-                                    ? "set --skip-lines 1."
-                                    : "replace it with column names."));
         }
         return table;
     }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -66,6 +67,10 @@ public final class Partitioner {
             shards = groups.projectLabels(partition.getParts());
             if (partition.computeViolation() == 0) {
                 return shards;
+            }
+            Optional<int[]> packing = GroupPacker.findPacking(partition);
+            if (packing.isPresent()) {
+                return groups.projectLabels(packing.get());
             }
             groups = groups.splitClusters(selectGroupsToSplit(partition)::get);
         }

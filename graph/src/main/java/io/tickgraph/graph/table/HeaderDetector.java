@@ -4,6 +4,7 @@ import io.tickgraph.api.InvalidInputException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -40,7 +41,15 @@ final class HeaderDetector {
             return -1;
         }
         if (knownIndex < 0) {
-            return hasHeader != null || new HeaderDetector(rows, 0, hints.content()).isUnknownHeader() ? 0 : -1;
+            if (hasHeader != null && hints.content() != LayoutHints.Content.CONTINUED_EDGES) {
+                return 0;
+            }
+            var detector = new HeaderDetector(rows, 0, hints.content());
+            Optional<Boolean> isHeader = detector.classifyUnknownRow();
+            if (isHeader.isEmpty() && hasHeader == null) {
+                throw detector.createAmbiguityError();
+            }
+            return isHeader.orElse(false) ? 0 : -1;
         }
         var detector = new HeaderDetector(rows, knownIndex, hints.content());
         if (detector.rowsBelow.stream().noneMatch(Row::mayHaveNumericIds)) {
@@ -85,38 +94,41 @@ final class HeaderDetector {
                 || streamIdColumns().allMatch(column -> occursBelow(column, HeaderDetector::computePattern));
     }
 
-    private boolean isUnknownHeader() {
+    /** Returns whether the row is a header, or nothing if the evidence does not decide. */
+    private Optional<Boolean> classifyUnknownRow() {
         String firstField = candidate.getField(0);
         if (candidate.fields().length < content.idCount) {
-            return false; // The caller reports the column count.
+            return Optional.of(false); // The caller reports the column count.
         }
         if (firstField.isEmpty()) { // R and pandas do not name the column of row numbers.
-            return candidate.countNumbers() == 0 || hasPositionalNames(candidate, 1);
+            return Optional.of(candidate.countNumbers() == 0 || hasPositionalNames(candidate, 1));
         }
         if (Numbers.isNumber(firstField)) {
-            return hasPositionalNames(candidate, 0)
-                    && streamIdColumns().allMatch(column -> allBelowMatch(column, field -> !Numbers.isNumber(field)));
+            return Optional.of(hasPositionalNames(candidate, 0)
+                    && streamIdColumns().allMatch(column -> allBelowMatch(column, field -> !Numbers.isNumber(field))));
         }
-        boolean hasOnlyWords = candidate.countNumbers() == 0 && !Character.isDigit(firstField.charAt(0));
+        // A column's name can be a number: pandas calls a count 0, and a pivoted table has years.
+        boolean hasWordsAsIds = !Character.isDigit(firstField.charAt(0))
+                && streamIdColumns().mapToObj(candidate::getField).noneMatch(Numbers::isNumber);
+        boolean hasOnlyWords = hasWordsAsIds && candidate.countNumbers() == 0;
         int[] numericColumns = IntStream.range(0, candidate.fields().length)
                 .filter(this::isTextAboveNumbers)
                 .toArray();
         if (hasOnlyWords && numericColumns.length >= content.idCount) {
-            return true;
+            return Optional.of(true);
         }
         if (streamIdColumns().anyMatch(column -> occursBelow(column, HeaderDetector::computePattern))) {
-            return false;
+            return Optional.of(false);
         }
         boolean differsFromData = streamIdColumns().allMatch(this::isWordAboveCodes)
                 || Arrays.stream(candidate.fields()).allMatch(DEFAULT_R_NAME.asMatchPredicate())
                 || Arrays.stream(numericColumns).anyMatch(column -> column >= content.idCount);
         if (hasOnlyWords && differsFromData) {
-            return true;
+            return Optional.of(true);
         }
-        if (hasOnlyWords || differsFromData || numericColumns.length > 0) {
-            throw createAmbiguityError();
-        }
-        return false;
+        boolean isUndecided =
+                hasOnlyWords || (hasWordsAsIds && !rowsBelow.isEmpty()) || differsFromData || numericColumns.length > 0;
+        return isUndecided ? Optional.empty() : Optional.of(false);
     }
 
     private boolean isTextAboveNumbers(int column) {

@@ -9,17 +9,22 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the paths that a user gives to the part files of one table. */
 public final class InputFiles {
+    private static final Pattern COPY_SUFFIX = Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old)+$");
+
     private InputFiles() {}
 
     /**
@@ -44,19 +49,19 @@ public final class InputFiles {
                 if (!realPaths.add(match.toRealPath())) {
                     throw new InvalidInputException(match + " is given more than once.");
                 }
+                if (isParquet(match)) {
+                    checkOutsideDeltaTable(match.toAbsolutePath().normalize().getParent());
+                }
                 parts.add(match);
             }
+            checkNoCopies(matches);
         }
         return parts;
     }
 
     private static List<Path> expandPath(Path path) throws IOException {
         if (Files.isDirectory(path)) {
-            if (Files.isDirectory(path.resolve("_delta_log"))) {
-                throw new InvalidInputException(
-                        path
-                                + " is a Delta Lake table, whose files include deleted and replaced rows. Export it as plain Parquet.");
-            }
+            checkOutsideDeltaTable(path.toAbsolutePath().normalize());
             List<Path> parts = new ArrayList<>();
             // Spark and Hadoop write _SUCCESS and .crc files beside the parts.
             for (Path entry :
@@ -73,9 +78,7 @@ public final class InputFiles {
             return List.of();
         }
         String pattern = getFileName(path);
-        List<Path> numberedParts = listFiles(
-                directory,
-                Pattern.compile(Pattern.quote(pattern) + "\\.\\d+(\\.gz)?").asMatchPredicate());
+        List<Path> numberedParts = listNumberedParts(path);
         if (!numberedParts.isEmpty()) {
             return numberedParts;
         }
@@ -84,6 +87,42 @@ public final class InputFiles {
             return listFiles(directory, name -> !name.startsWith(".") && matcher.matches(Path.of(name)));
         } catch (PatternSyntaxException exception) {
             return List.of();
+        }
+    }
+
+    /** Returns the files {@code prefix}.0, {@code prefix}.1 and so on. */
+    public static List<Path> listNumberedParts(Path prefix) throws IOException {
+        return listFiles(
+                Objects.requireNonNullElse(prefix.getParent(), Path.of("")),
+                Pattern.compile(Pattern.quote(getFileName(prefix)) + "\\.\\d+(\\.gz)?")
+                        .asMatchPredicate());
+    }
+
+    /** Rejects the absolute {@code directory} if it is a Delta Lake table or a partition of one. */
+    private static void checkOutsideDeltaTable(@Nullable Path directory) {
+        if (directory == null) {
+            return;
+        }
+        if (Files.isDirectory(directory.resolve("_delta_log"))) {
+            throw new InvalidInputException(
+                    directory
+                            + " is a Delta Lake table, whose files include deleted and replaced rows. Export it as plain Parquet.");
+        }
+        if (PartitionedTable.isPartitionDirectory(directory)) {
+            checkOutsideDeltaTable(directory.getParent());
+        }
+    }
+
+    /** Rejects a backup or a compressed copy beside its original, which would repeat that part's rows. */
+    private static void checkNoCopies(List<Path> matches) {
+        Map<String, Path> filesByOriginal = new HashMap<>();
+        for (Path file : matches) {
+            Path other =
+                    filesByOriginal.put(COPY_SUFFIX.matcher(file.toString()).replaceFirst(""), file);
+            if (other != null) {
+                throw new InvalidInputException(file + " may be a copy of " + other
+                        + ". Remove one of them, or give each part as an argument.");
+            }
         }
     }
 

@@ -21,6 +21,8 @@ public record LayoutHints(
     /** What a row describes, which determines its id count and the options that resolve an ambiguous layout. */
     public enum Content {
         EDGES(2, "Set --header or --no-header.", "Set --delimiter."),
+        /** A later part of edges whose first part has a header, which a part may repeat or omit. */
+        CONTINUED_EDGES(2, "If only the first part has a header, set --header.", "Set --delimiter."),
         PEOPLE(1, "Name the id column in a header, and set --id-column to that name.", "Add a header.");
 
         final int idCount;

@@ -41,8 +41,8 @@ public final class NetworkXTable implements Table {
 
     /** Returns the table if the first line of data has this format. */
     public static Optional<Table> tryOpen(TextFile file, long skippedLineCount) throws IOException {
-        List<TextSample.Line> lines =
-                TextSample.readSample(file, skippedLineCount).lines();
+        List<TextSample.Line> lines = TextSample.readSample(file, skippedLineCount, Delimiter.WHITESPACE)
+                .lines();
         Matcher edge =
                 EDGE.matcher(lines.isEmpty() ? "" : lines.getFirst().text().strip());
         return edge.matches() && splitIds(edge).length == 2

@@ -2,6 +2,7 @@ package io.tickgraph.graph.table;
 
 import java.math.BigDecimal;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Strict parsers for numeric fields. The message of each exception continues a sentence about the field. */
 public final class Numbers {
@@ -12,8 +13,11 @@ public final class Numbers {
     /** A double that is printed with 15 significant digits is exact below this value. */
     private static final long FLOATING_POINT_ID_LIMIT = 1_000_000_000_000_000L;
 
-    /** Spreadsheets round integers from this value upward to a form such as 1.23457E+11. */
-    private static final long SPREADSHEET_ID_LIMIT = 100_000_000_000L;
+    /** From this value upward, an integer that was rounded to six digits has the form in which R writes an exact one. */
+    private static final long ABBREVIATED_ID_LIMIT = 100_000_000_000L;
+
+    /** R abbreviates an integer only where that is exact and shorter, and writes no trailing zero. */
+    private static final Pattern R_ABBREVIATION = Pattern.compile("-?[1-9](\\.\\d*[1-9])?e\\+\\d\\d");
 
     private static final Set<String> MISSING_MARKERS =
             Set.of("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null");
@@ -43,9 +47,10 @@ public final class Numbers {
             throw new NumberFormatException(RANGE_MESSAGE);
         }
         double magnitude = Math.abs((double) value);
-        if (!isDigits(text)
-                && (magnitude >= FLOATING_POINT_ID_LIMIT
-                        || (magnitude >= SPREADSHEET_ID_LIMIT && text.contains("E+")))) {
+        boolean isExactInR = magnitude < ABBREVIATED_ID_LIMIT
+                && text.length() < Long.toString(value).length()
+                && R_ABBREVIATION.matcher(text).matches();
+        if (!isDigits(text) && (magnitude >= FLOATING_POINT_ID_LIMIT || (omitsDigits(text) && !isExactInR))) {
             throw new NumberFormatException(
                     "is a floating-point number that may have lost digits. Export the ids as integers or as text.");
         }
@@ -54,6 +59,11 @@ public final class Numbers {
                     "could be " + value + " or " + value * 1000 + ". Export the ids without separators.");
         }
         return value;
+    }
+
+    /** Returns whether {@code text} is a number such as 1.2e+06, whose exponent stands for its last digits. */
+    public static boolean omitsDigits(String text) {
+        return text.lastIndexOf('+') > 0 && isNumber(text) && new BigDecimal(text).scale() < 0;
     }
 
     /** Returns whether {@code text} is written like 12.0 or 1e+05. A hash can look like 1e05, but not like these. */

@@ -47,7 +47,7 @@ public final class ParquetTable implements Table {
                 columnNames.add(metadata.getColumnName(position).strip());
                 String typeName = metadata.getColumnTypeName(position);
                 binaryColumns.set(position - 1, typeName.equals("BLOB"));
-                selectExpressions.add(typeName.equals("BLOB") ? "#" + position : "CAST(#" + position + " AS VARCHAR)");
+                selectExpressions.add(formatExpression("#" + position, typeName));
                 columnTypes.add(convertType(typeName));
             }
             try (PreparedStatement count = prepareQuery(connection, "SELECT count(*) FROM %s");
@@ -58,6 +58,25 @@ public final class ParquetTable implements Table {
         } catch (SQLException exception) {
             throw createError(exception);
         }
+        for (ParquetFooter.RangeIndex index : ParquetFooter.inspectFile(file)) {
+            if (!columnNames.contains(index.name())) {
+                columnNames.add(index.name());
+                selectExpressions.add(formatExpression(
+                        "(" + index.start() + ") + (" + index.step() + ") * file_row_number", "BIGINT"));
+                columnTypes.add(ColumnType.OTHER);
+            }
+        }
+    }
+
+    private static String formatExpression(String value, String typeName) {
+        return switch (typeName) {
+            case "BLOB" -> value;
+            // The shortest text of a FLOAT from 2^24 upward is that of another integer.
+            case "FLOAT" ->
+                "CASE WHEN abs(V) < 16777216 THEN CAST(V AS VARCHAR) ELSE CAST(CAST(V AS DOUBLE) AS VARCHAR) END"
+                        .replace("(V", "(" + value);
+            default -> "CAST(" + value + " AS VARCHAR)";
+        };
     }
 
     private static ColumnType convertType(String typeName) {

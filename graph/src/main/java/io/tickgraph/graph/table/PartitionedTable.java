@@ -38,8 +38,20 @@ public final class PartitionedTable implements Table {
         return partitions.isEmpty() || part.getColumnCount() == 0 ? part : new PartitionedTable(part, partitions);
     }
 
+    /** Returns whether {@code column} comes from a directory, such as {@code run=3}, above all of {@code givenPaths}. */
+    public static boolean isEnclosingColumn(Table table, int column, List<Path> givenPaths) {
+        if (column < table.getStoredColumnCount()) {
+            return false;
+        }
+        String name = table.getColumnName(column);
+        String value = parsePartitions(givenPaths.getFirst()).get(name);
+        return value != null
+                && givenPaths.stream()
+                        .allMatch(path -> value.equals(parsePartitions(path).get(name)));
+    }
+
     /** Returns the names and values of the consecutive partition directories above {@code path}, outermost first. */
-    public static Map<String, String> parsePartitions(Path path) {
+    private static Map<String, String> parsePartitions(Path path) {
         var partitions = new LinkedHashMap<String, String>();
         for (Path directory = path.toAbsolutePath().normalize().getParent();
                 directory != null && isPartitionDirectory(directory);

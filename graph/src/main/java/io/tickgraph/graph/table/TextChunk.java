@@ -11,8 +11,12 @@ import java.util.regex.Pattern;
  * @param boundaries three entries per record: start offset, end offset, and line number minus {@code firstLineNumber}
  */
 record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long firstLineNumber) {
-    /** Spreadsheet error values, such as #N/A and #REF!, start like a comment but are invalid data. */
-    private static final Pattern SPREADSHEET_ERROR = Pattern.compile(" *#(N/A|[A-Z/0]+[!?])");
+    /**
+     * Spreadsheet error values, such as #N/A and #REF!, start like a comment but are invalid data. Those of other
+     * languages, such as #NV, are upper-case words too, and count if a separator and a number or another error follow.
+     */
+    private static final Pattern SPREADSHEET_ERROR =
+            Pattern.compile(" *#(N/A|[A-Z/0]+[!?]|[¡¿]?\\p{Lu}[\\p{Lu}/0_.]++[!?]?[,;|\\t][ \"]*+[-\\d#])");
 
     int getRecordCount() {
         return boundaries.size() / 3;

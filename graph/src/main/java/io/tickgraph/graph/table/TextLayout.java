@@ -1,5 +1,6 @@
 package io.tickgraph.graph.table;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -24,10 +25,14 @@ public record TextLayout(
         List<Row> sampleRows) {
     private static final Pattern QUOTED_ROW_NUMBER = Pattern.compile("\"\\d+\"");
 
-    static TextLayout detectLayout(TextSample sample, LayoutHints hints) {
+    static TextLayout detectLayout(TextFile file, LayoutHints hints) throws IOException {
+        TextSample lines = TextSample.readSample(file, hints.skippedLineCount(), Delimiter.WHITESPACE);
         Delimiter declaredDelimiter = hints.delimiter();
         Delimiter delimiter =
-                declaredDelimiter != null ? declaredDelimiter : DelimiterDetector.detectDelimiter(sample, hints);
+                declaredDelimiter != null ? declaredDelimiter : DelimiterDetector.detectDelimiter(lines, hints);
+        // Only the delimiter tells which quotes enclose a line break.
+        TextSample sample =
+                lines.hasQuotes() ? TextSample.readSample(file, hints.skippedLineCount(), delimiter) : lines;
         List<String> comments = sample.comments().stream()
                 .map(line -> line.text().strip().substring(1).strip())
                 .toList();
@@ -51,6 +56,17 @@ public record TextLayout(
             List<String> names = readColumnNames(header, dataRows, sample);
             return new TextLayout(
                     delimiter, names, names.size(), header.position() + 1, comments, headerIndex, dataRows);
+        }
+        if (isUncertainHeader(commentHeader, comments, delimiter, hints)) {
+            if (!Boolean.FALSE.equals(hints.hasHeader())) {
+                throw Row.createError(
+                        sample.file(),
+                        sample.comments().getLast().number(),
+                        "the comment " + Row.quoteText(String.join(" ", commentHeader))
+                                + " could be prose or a header. If it is the header, remove its comment sign. "
+                                + "Otherwise remove it or, for edges, set --no-header.");
+            }
+            commentHeader = List.of();
         }
         var layout = new TextLayout(delimiter, commentHeader, columnCount, firstRow.position(), comments, 0, rows);
         if (commentHeader.isEmpty()) {
@@ -97,9 +113,24 @@ public record TextLayout(
                 .orElse(List.of());
     }
 
+    /** Returns whether {@code names} are words of a comment that name the ids only by chance, as in "from May to June". */
+    private static boolean isUncertainHeader(
+            List<String> names, List<String> comments, Delimiter delimiter, LayoutHints hints) {
+        int idCount = hints.content().idCount;
+        return names.size() > idCount
+                && !hints.isKnownHeader().test(names.subList(0, idCount))
+                && (names.getFirst().startsWith("#")
+                        || delimiter == Delimiter.WHITESPACE
+                        || comments.stream()
+                                .noneMatch(comment -> names.equals(List.of(TextSample.splitLine(comment, delimiter)))));
+    }
+
     private void checkLastComment(TextSample sample) {
-        if (!sample.comments().isEmpty() && mayBeRow(sample.comments().getLast().text())) {
-            TextSample.Line line = sample.comments().getLast();
+        if (sample.comments().isEmpty()) {
+            return;
+        }
+        TextSample.Line line = sample.comments().getLast();
+        if (mayBeRow(line.text()) || hasUnspacedFields(line.text())) {
             throw Row.createError(
                     sample.file(),
                     line.number(),
@@ -113,11 +144,27 @@ public record TextLayout(
         return fields.length == columnCount && fields[0].length() > 1 && fields[0].charAt(1) != ' ';
     }
 
-    /** Returns whether line 1 is read as data although it equals the default header of pandas: 0, 1, ... */
+    /** Returns whether {@code line} has the fields of a row, and no space after a separator, unlike prose. */
+    boolean hasUnspacedFields(String line) {
+        return delimiter != Delimiter.WHITESPACE
+                && columnCount > 1
+                && !line.contains(delimiter.getCharacter() + " ")
+                && TextSample.splitLine(line, delimiter).length == columnCount;
+    }
+
+    /**
+     * Returns whether line 1 is read as data although it could be the default header of pandas: 0, 1, ... pandas seldom
+     * separates with spaces, so there a 0 or 1 below suffices as evidence of data.
+     */
     public boolean startsWithPositionalNames() {
         return firstDataLine == 1
-                && !sampleRows.isEmpty()
-                && HeaderDetector.hasPositionalNames(sampleRows.getFirst(), 0);
+                && sampleRows.size() > 1
+                && HeaderDetector.hasPositionalNames(sampleRows.getFirst(), 0)
+                && (delimiter != Delimiter.WHITESPACE
+                        || sampleRows.stream()
+                                .skip(1)
+                                .flatMap(row -> Stream.of(row.getField(0), row.getField(1)))
+                                .noneMatch(List.of("0", "1")::contains));
     }
 
     /** Returns whether the first column has no name and ascending integers, as R and pandas write row numbers. */

@@ -17,9 +17,10 @@ record TextSample(Path file, List<Line> lines, List<Line> comments) {
 
     record Line(long number, String text) {}
 
-    static TextSample readSample(TextFile file, long skippedLineCount) throws IOException {
+    /** With a {@code delimiter} other than whitespace, a line continues through quoted line breaks. */
+    static TextSample readSample(TextFile file, long skippedLineCount, Delimiter delimiter) throws IOException {
         var sample = new TextSample(file.path(), new ArrayList<>(), new ArrayList<>());
-        try (var reader = new TextChunkReader(file, Delimiter.WHITESPACE)) {
+        try (var reader = new TextChunkReader(file, delimiter)) {
             for (TextChunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
                 for (int index = 0; index < chunk.getRecordCount(); index++) {
                     var line = new Line(chunk.getLineNumber(index), chunk.getText(index));
@@ -38,6 +39,10 @@ record TextSample(Path file, List<Line> lines, List<Line> comments) {
             }
         }
         return sample;
+    }
+
+    boolean hasQuotes() {
+        return lines.stream().anyMatch(line -> line.text().contains("\""));
     }
 
     /** Returns the rows that have a non-empty field. */

@@ -17,7 +17,9 @@ public final class TextTable implements Table {
         /** The first column holds no id, so a value such as "#1" is data. */
         DATA,
         /** The first column may hold text ids. */
-        DATA_IF_WELL_FORMED
+        DATA_IF_WELL_FORMED,
+        /** The first column holds text ids, so a line such as "# 1,b" is ambiguous. */
+        TEXT_IDS
     }
 
     private final TextFile file;
@@ -38,21 +40,21 @@ public final class TextTable implements Table {
 
     /** Infers the layout of {@code file}. */
     public static TextTable open(TextFile file, LayoutHints hints) throws IOException {
-        TextLayout layout = TextLayout.detectLayout(TextSample.readSample(file, hints.skippedLineCount()), hints);
+        TextLayout layout = TextLayout.detectLayout(file, hints);
         return createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds());
     }
 
     /** Infers the layout of {@code file} from its header, which is required; see {@link DataTables#parseTable}. */
     static TextTable openWithHeader(TextFile file, Predicate<List<String>> isKnownHeader, String headerDescription)
             throws IOException {
-        TextLayout layout =
-                new HeaderSearch(TextSample.readSample(file, 0), isKnownHeader).findLayout(headerDescription);
+        TextLayout layout = new HeaderSearch(TextSample.readSample(file, 0, Delimiter.WHITESPACE), isKnownHeader)
+                .findLayout(headerDescription);
         return createTable(file, layout, isKnownHeader, false);
     }
 
     private static TextTable createTable(
             TextFile file, TextLayout layout, Predicate<List<String>> isKnownHeader, boolean hasTextIds) {
-        CommentRule commentRule = CommentRule.DATA_IF_WELL_FORMED;
+        CommentRule commentRule = hasTextIds ? CommentRule.TEXT_IDS : CommentRule.DATA_IF_WELL_FORMED;
         if (isKnownHeader.test(layout.columnNames().stream().skip(1).toList())) {
             commentRule = CommentRule.DATA;
         } else if (!hasTextIds
@@ -140,9 +142,23 @@ public final class TextTable implements Table {
     }
 
     private boolean isComment(TextChunk chunk, int index) {
-        return commentRule != CommentRule.DATA
-                && chunk.isComment(index)
-                && (commentRule == CommentRule.COMMENT || !layout.mayBeRow(chunk.getText(index)));
+        if (commentRule == CommentRule.DATA || !chunk.isComment(index)) {
+            return false;
+        }
+        if (commentRule == CommentRule.COMMENT) {
+            return true;
+        }
+        String line = chunk.getText(index);
+        if (layout.mayBeRow(line)) {
+            return false;
+        }
+        if (commentRule == CommentRule.TEXT_IDS && layout.hasUnspacedFields(line)) {
+            throw Row.createError(
+                    file.path(),
+                    chunk.getLineNumber(index),
+                    Row.quoteText(line) + " could be a comment or data. Remove it, or quote its first field.");
+        }
+        return true;
     }
 
     /** Concatenated files repeat their header, which would otherwise be read as text ids. */

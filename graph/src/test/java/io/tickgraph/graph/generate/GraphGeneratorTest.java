@@ -3,8 +3,10 @@ package io.tickgraph.graph.generate;
 import static io.tickgraph.graph.generate.GeneratorSpec.VERSION;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.graph.EdgeRow;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
@@ -53,6 +55,14 @@ class GraphGeneratorTest {
             assertEquals(expectedCutFraction, manifest.cutFraction());
             assertEquals(2 * expectedEdgeCount, readEdges().size(), "each edge has two directions");
         }
+    }
+
+    @Test
+    void rejectsPersonWithoutAnAdjacentPartner() {
+        var spec = new GeneratorSpec(VERSION, Profile.UNIFORM, 100, 30, 0.08, 256, 1, true, 0, false, 1);
+        assertTrue(assertThrows(InvalidInputException.class, () -> generateGraph(spec))
+                .toString()
+                .contains("--shards"));
     }
 
     @ParameterizedTest

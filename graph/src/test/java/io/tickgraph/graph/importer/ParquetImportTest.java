@@ -3,12 +3,14 @@ package io.tickgraph.graph.importer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 
 final class ParquetImportTest extends ImportFixture {
@@ -86,11 +88,67 @@ final class ParquetImportTest extends ImportFixture {
         assertRejected(createOptions("d.parquet", "PAR1 truncated"), "not a readable Parquet file");
     }
 
+    @Test
+    void rejectsPartOfDeltaTable() throws IOException, SQLException {
+        Path part = writeParquet("table/year=2020/0.parquet", "SELECT 1 AS src, 2 AS dst");
+        writeParquet("table/1.parquet", "SELECT 1 AS src, 2 AS dst");
+        writeFile("table/_delta_log/0.json", "{}");
+        assertRejected(createOptions(part), "Delta Lake");
+        assertRejected(createOptions(directory.resolve("table/year=2020")), "Delta Lake");
+        assertRejected(createOptions(directory.resolve("table/*.parquet")), "Delta Lake");
+    }
+
+    @Test
+    void readsNamedRangeIndexOfPandas() throws IOException, SQLException {
+        String options = "(KV_METADATA {pandas: '{\"index_columns\": [{\"kind\": \"range\", \"name\": \"source\","
+                + " \"start\": 5, \"stop\": 9, \"step\": 2}]}'})";
+        ImportOptions complete = createOptions(
+                writeParquet("a.parquet", "SELECT range AS target, 60 AS duration FROM range(2)", options));
+        complete.directed = true;
+        assertEquals(List.of("5>0", "7>1"), importEdges(complete));
+        assertRejected(
+                createOptions(writeParquet("b.parquet", "SELECT 1 AS target, 60 AS duration", options)), "index=True");
+    }
+
+    @Test
+    void readsLargeSinglePrecisionNumberExactly() throws IOException, SQLException {
+        ImportOptions options = createOptions("edges.csv", "1,1\n");
+        options.peoplePaths = List.of(writeParquet("people.parquet", "SELECT 1 AS id, 123456792::FLOAT AS income"));
+        assertEquals(List.of("1 income=123456792"), importPeople(options));
+    }
+
+    /** pyarrow wrote the file, with the weight 1.50 as decimal256(40, 2). */
+    @Test
+    void rejectsDecimalsOfOver38Digits() throws IOException {
+        assertRejected(
+                createOptions(writeFile("edges.parquet", readResource("decimal-40-digits.parquet"))), "weight", "38");
+    }
+
+    /** pyarrow wrote the file without compression and with write_page_checksum. */
+    @Test
+    void verifiesPageChecksums() throws IOException {
+        byte[] content = readResource("page-checksums.parquet");
+        ImportOptions options = createOptions(writeFile("edges.parquet", content));
+        options.directed = true;
+        assertEquals(List.of("1>" + 0x1122334455L, "3>4"), importEdges(options));
+        content[new String(content, StandardCharsets.ISO_8859_1).indexOf("UD3")] ^= 1;
+        writeFile("edges.parquet", content);
+        assertRejected(options, "checksum", "target");
+    }
+
+    private static byte[] readResource(String name) throws IOException {
+        return IOUtils.resourceToByteArray("/parquet/" + name);
+    }
+
     private Path writeParquet(String name, String query) throws IOException, SQLException {
+        return writeParquet(name, query, "");
+    }
+
+    private Path writeParquet(String name, String query, String copyOptions) throws IOException, SQLException {
         Path file = directory.resolve("output.parquet");
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = connection.createStatement()) {
-            statement.execute("COPY (" + query + ") TO '" + file + "'");
+            statement.execute("COPY (" + query + ") TO '" + file + "' " + copyOptions);
         }
         Files.createDirectories(directory.resolve(name).getParent());
         return Files.move(file, directory.resolve(name));

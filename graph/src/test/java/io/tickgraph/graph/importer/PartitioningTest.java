@@ -75,6 +75,7 @@ final class PartitioningTest extends ImportFixture {
         ImportOptions options = createOptions(
                 "edges.csv", formatRows(5000, id -> id + "," + (id + 1) + (id % 5 == 0 ? "\n0," + id : "")));
         options.peoplePaths = List.of(writeFile("people.csv", formatRows(20_000, Integer::toString)));
+        options.hasHeader = false;
         options.shardCount = 8;
         assertBalanced(runImport(options), 1.15);
     }
@@ -94,10 +95,34 @@ final class PartitioningTest extends ImportFixture {
         assertTrue(report.manifest().cutFraction() < 0.02, report.formatText());
     }
 
+    @Test
+    void keepsValuesWholeIfOnlyAnExchangeMeetsTheLimits() throws IOException {
+        int[] sizes = {600, 200, 300, 400};
+        int[] edgesPerPerson = {2, 5, 5, 2};
+        var edges = new StringBuilder("source,target\n");
+        var people = new StringBuilder("id,county\n");
+        for (int county = 0, firstId = 0; county < sizes.length; firstId += sizes[county++]) {
+            for (int person = 0; person < sizes[county]; person++) {
+                people.append(firstId + person + "," + (county + 1) + "\n");
+                for (int offset = 1; offset <= edgesPerPerson[county]; offset++) {
+                    edges.append(firstId + person + "," + (firstId + (person + offset) % sizes[county]) + "\n");
+                }
+            }
+        }
+        ImportOptions options = createOptions("edges.csv", edges.toString());
+        options.peoplePaths = List.of(writeFile("people.csv", people.toString()));
+        options.partitionColumn = "county";
+        options.shardCount = 2;
+        ImportReport report = runImport(options);
+        assertBalanced(report, 1.15);
+        assertEquals(0, report.manifest().cutFraction());
+    }
+
     private ImportOptions createCycleGraph(IntUnaryOperator regionOfId, int shardCount) throws IOException {
         ImportOptions options = createOptions("edges.csv", formatRows(4000, id -> id + "," + (id + 1) % 4000));
         options.peoplePaths = List.of(writeFile(
                 "people.csv", "id,Region\n" + formatRows(4000, id -> id + ",r" + regionOfId.applyAsInt(id))));
+        options.hasHeader = false;
         options.partitionColumn = "region";
         options.shardCount = shardCount;
         return options;

@@ -135,7 +135,8 @@ final class TextIdImportTest extends ImportFixture {
     @Test
     void detectsTextIdOrSecondSpellingInLastChunk() throws IOException {
         String rows = "7,8\n".repeat(300_000);
-        assertEquals(List.of("7", "8", "x"), importPeople(createDirectedOptions(rows + "8,x\n")));
+        assertRejected(createDirectedOptions(rows + "8,x\n"), "line 300001", "--ids text");
+        assertEquals(List.of("-1", "7", "8"), importPeople(createDirectedOptions(rows + "8,-1\n")));
         assertEquals(List.of("007", "7", "8"), importPeople(createDirectedOptions(rows + "8,007\n")));
     }
 

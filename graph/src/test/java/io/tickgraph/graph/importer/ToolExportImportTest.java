@@ -47,8 +47,7 @@ final class ToolExportImportTest extends ImportFixture {
     @Test
     void namesOptionForPandasHeader() throws IOException {
         ImportOptions options = createDirectedOptions("0,1\n5,6\n");
-        assertContains(runImport(options).formatText(), "--skip-lines 1");
-        assertEquals(List.of("0>1", "5>6"), importEdges(options));
+        assertRejected(options, "pandas", "--header");
         options.skippedLineCount = 1;
         assertEquals(List.of("5>6"), importEdges(options));
     }

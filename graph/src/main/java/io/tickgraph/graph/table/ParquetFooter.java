@@ -1,0 +1,126 @@
+package io.tickgraph.graph.table;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tickgraph.api.InvalidInputException;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/** The parts of a Parquet file that DuckDB ignores or misreads: page checksums, long decimals and pandas' metadata. */
+final class ParquetFooter {
+    private static final int MAX_DECIMAL_PRECISION = 38;
+    private static final int TRAILER_BYTES = 8;
+
+    /** A named index of pandas, which has the value {@code start + step * rowIndex} and no column in the file. */
+    record RangeIndex(String name, long start, long step) {}
+
+    private ParquetFooter() {}
+
+    /** Rejects {@code file} if DuckDB would return wrong values for it. Returns its named range indexes. */
+    static List<RangeIndex> inspectFile(Path file) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            long trailerOffset = channel.size() - TRAILER_BYTES;
+            int footerBytes = Integer.reverseBytes(new DataInputStream(openStream(channel, trailerOffset)).readInt());
+            FileMetaData metadata = Util.readFileMetaData(openStream(channel, trailerOffset - footerBytes));
+            for (SchemaElement column : metadata.getSchema()) {
+                checkInput(
+                        column.getPrecision() <= MAX_DECIMAL_PRECISION,
+                        "%s: the column %s has decimals of %d digits, but the limit is %d. Export it as DOUBLE, or with fewer digits.",
+                        file,
+                        Row.quoteText(column.getName()),
+                        column.getPrecision(),
+                        MAX_DECIMAL_PRECISION);
+            }
+            for (RowGroup group : metadata.getRow_groups()) {
+                for (ColumnChunk chunk : group.getColumns()) {
+                    verifyPages(file, channel, chunk.getMeta_data());
+                }
+            }
+            return readRangeIndexes(file, metadata);
+        } catch (IOException exception) {
+            throw new InvalidInputException(
+                    file + " is not a readable Parquet file: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Skips a column chunk whose first page has no checksum, since writers add them to all pages or to none. */
+    private static void verifyPages(Path file, FileChannel channel, ColumnMetaData column) throws IOException {
+        long offset = column.getDictionary_page_offset() > 0
+                ? Math.min(column.getDictionary_page_offset(), column.getData_page_offset())
+                : column.getData_page_offset();
+        BoundedInputStream pages = BoundedInputStream.builder()
+                .setInputStream(openStream(channel, offset))
+                .setMaxCount(column.getTotal_compressed_size())
+                .get();
+        while (column.getNum_values() > 0 && pages.getRemaining() > 0) {
+            PageHeader header = Util.readPageHeader(pages);
+            if (!header.isSetCrc()) {
+                return;
+            }
+            var checksum = new CRC32();
+            IOUtils.skipFully(new CheckedInputStream(pages, checksum), Math.max(0, header.getCompressed_page_size()));
+            checkInput(
+                    (int) checksum.getValue() == header.getCrc(),
+                    "%s is corrupt: a page of the column %s does not match its checksum.",
+                    file,
+                    Row.quoteText(String.join(".", column.getPath_in_schema())));
+        }
+    }
+
+    private static List<RangeIndex> readRangeIndexes(Path file, FileMetaData metadata) throws IOException {
+        var indexes = new ArrayList<RangeIndex>();
+        for (KeyValue entry : Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
+            if (!entry.getKey().equals("pandas") || !entry.isSetValue()) {
+                continue;
+            }
+            for (JsonNode node : new ObjectMapper().readTree(entry.getValue()).path("index_columns")) {
+                if (!node.path("kind").asText().equals("range") || !node.hasNonNull("name")) {
+                    continue;
+                }
+                var index = new RangeIndex(
+                        node.path("name").asText().strip(),
+                        node.path("start").asLong(),
+                        node.path("step").asLong());
+                checkInput(
+                        index.step() != 0
+                                && Math.ceilDiv(node.path("stop").asLong() - index.start(), index.step())
+                                        == metadata.getNum_rows(),
+                        "%s does not store the values of the pandas index %s. Write it with to_parquet(index=True).",
+                        file,
+                        Row.quoteText(index.name()));
+                indexes.add(index);
+            }
+        }
+        return indexes;
+    }
+
+    /** The stream needs no closing, and is valid until the next call. */
+    private static InputStream openStream(FileChannel channel, long offset) throws IOException {
+        if (offset < 0) {
+            throw new IOException("it refers to the offset " + offset);
+        }
+        return new BufferedInputStream(Channels.newInputStream(channel.position(offset)));
+    }
+}

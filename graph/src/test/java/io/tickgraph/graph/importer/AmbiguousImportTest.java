@@ -1,0 +1,128 @@
+package io.tickgraph.graph.importer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file that has two plausible readings is refused with the option that decides. */
+final class AmbiguousImportTest extends ImportFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"1.23452e+06", "1.23457e+10", "1.23457e+11", "1e+11", "1.23E+10", "1.20e+06"})
+    void rejectsPossiblyRoundedId(String id) throws IOException {
+        assertRejected(createDirectedOptions("source,target\n1234567," + id + "\n"), "line 2", "lost digits");
+    }
+
+    @Test
+    void rejectsAbbreviatedIdsWithoutAnyLongIdInFull() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n5,1e+08\n1e+08,1e+08\n");
+        assertRejected(options, "line 2", "1e+08", "--ids integer");
+        options.idType = IdType.INTEGER;
+        assertEquals(List.of("100000000>100000000", "5>100000000"), importEdges(options));
+    }
+
+    @Test
+    void readsExactExponentNotation() throws IOException {
+        assertEquals(
+                List.of("100000>1000000", "12000000>1234520"),
+                importEdges(createDirectedOptions("source,target\n1e+05,1e+06\n1.2e+07,1.234520000e+06\n")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#NV", "#N/D", "#¡REF!", "#Н/Д", "#HIÁNYZIK"})
+    void rejectsLocalizedSpreadsheetError(String error) throws IOException {
+        assertRejected(createDirectedOptions("source;target\n1;2\n" + error + ";3\n"), "line 3", "spreadsheet error");
+        assertRejected(createDirectedOptions(error + ";3\n1;2\n"), "line 1");
+    }
+
+    @Test
+    void dropsNoRowWithTextIds() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\na,b\n# note, ignored\n\"#\",b\n\"# 1\",b\n");
+        options.idType = IdType.TEXT;
+        assertEquals(List.of("# 1>b", "#>b", "a>b"), importEdges(options));
+        for (String id : List.of("#", "%", "# 1")) {
+            writeFile("edges.csv", "source,target\na,b\n" + id + ",b\n");
+            assertRejected(options, "line 3", "comment or data");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"# from January to March", "# Columns: source target weight", "## source target weight"})
+    void rejectsCommentThatOnlyResemblesAHeader(String comment) throws IOException {
+        ImportOptions options = createDirectedOptions(comment + "\n1\t2\t30\t7\n");
+        options.format = ImportFormat.SNAP;
+        assertRejected(options, "line 1", "--no-header");
+        options.hasHeader = false;
+        assertEquals(List.of("1>2"), importEdges(options));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "2020"})
+    void rejectsWordsBesideANumberInLineOne(String name) throws IOException {
+        ImportOptions options = createDirectedOptions("sender,recipient," + name + "\nann,bob,3\n");
+        options.weightColumn = "3";
+        assertRejected(options, "header or data");
+        options.hasHeader = true;
+        assertEquals(List.of("ann>bob weight=3.0"), importEdges(options));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0,1\n0,2\n", "0\t1\n0\t2\n", "0 1\n5 6\n"})
+    void rejectsDefaultHeaderOfPandas(String content) throws IOException {
+        ImportOptions options = createDirectedOptions(content);
+        assertRejected(options, "line 1", "pandas", "--no-header");
+        options.hasHeader = true;
+        assertEquals(1, importEdges(options).size());
+        options.hasHeader = false;
+        assertEquals(2, importEdges(options).size());
+    }
+
+    @Test
+    void rejectsRareTextAmongIntegerIds() throws IOException {
+        String rows = IntStream.range(1, 20).mapToObj(id -> id + ",1\n").collect(Collectors.joining());
+        ImportOptions options = createDirectedOptions("source,target\n" + rows + "2O,1\n");
+        assertRejected(options, "line 21", "2O", "--ids text");
+        options.idType = IdType.TEXT;
+        assertEquals(20, importEdges(options).size());
+    }
+
+    @Test
+    void rejectsWeightScaleWithoutWeights() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target,duration\n1,2,8\n");
+        options.weightScale = 0.25;
+        assertRejected(options, "--weight-scale", "--weight-column");
+        options.weightColumn = "duration";
+        assertEquals(List.of("1>2 weight=2.0"), importEdges(options));
+    }
+
+    @Test
+    void rejectsNumberThatIsBothANameAndAnotherPosition() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n1,1\n");
+        options.peoplePaths = List.of(writeFile("people.csv", "id,1,2\n1,7,8\n"));
+        options.categoricalColumns = List.of("2");
+        assertRejected(options, "name:2", "position:2");
+        options.categoricalColumns = List.of("position:2");
+        assertEquals(List.of("1 1='7' 2=8"), importPeople(options));
+        options.categoricalColumns = List.of("name:2");
+        assertEquals(List.of("1 1=7 2='8'"), importPeople(options));
+    }
+
+    @Test
+    void readsHeaderCellWithLineBreak() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n1,1\n");
+        options.peoplePaths = List.of(writeFile("people.csv", "id,\"smoker\n(yes/no)\",age\r\n1,no,34\r\n"));
+        assertEquals(List.of("1 age=34 smoker\n(yes/no)='no'"), importPeople(options));
+    }
+
+    @Test
+    void readsSmallestIntegerAttribute() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n1,1\n");
+        options.peoplePaths = List.of(writeFile("people.csv", "id,offset\n1,-9223372036854775807\n"));
+        assertEquals(List.of("1 offset=-9223372036854775807"), importPeople(options));
+    }
+}

@@ -1,0 +1,85 @@
+package io.tickgraph.graph.importer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table in several files gives the graph of the whole table, or an error. */
+final class PartsImportTest extends ImportFixture {
+    @Test
+    void comparesEachDeclaredEdgeCountWithItsOwnRows() throws IOException {
+        String comment = "# Nodes: 3 Edges: 2\n";
+        assertRejected(createParts(comment + "1 2\n2 3\n", comment + "4 5\n"), "part-1", "declares 2 edges");
+        assertRejected(createParts(comment + "1 2\n", comment + "4 5\n5 6\n"), "part-0", "declares 2 edges");
+        assertEquals(List.of("1>2", "2>3"), importEdges(createParts(comment + "1 2\n", "2 3\n")));
+    }
+
+    @Test
+    void rejectsPartsOfDifferentKonectKinds() throws IOException {
+        assertRejected(createParts("% asym unweighted\n1 2\n", "% bip unweighted\n1 2\n"), "part-1", "bip");
+        assertRejected(createParts("1 2\n", "% bip unweighted\n1 2\n"), "part-1", "bip");
+    }
+
+    @Test
+    void matchesColumnsByName() throws IOException {
+        assertEquals(
+                List.of("1>2", "3>4"),
+                importEdges(createParts("infector,infectee\n1,2\n", "infectee,infector\n4,3\n")));
+        ImportOptions options = createParts("a,b,w\n1,2,5\n", "W,b,a\n6,4,3\n");
+        options.sourceColumn = "1";
+        options.targetColumn = "2";
+        options.weightColumn = "3";
+        assertEquals(List.of("1>2 weight=5.0", "3>4 weight=6.0"), importEdges(options));
+    }
+
+    @Test
+    void readsSplitFileWithNamesAsIds() throws IOException {
+        ImportOptions options = createParts("source,target\nann,bob\n", "cid,dan\neve,fay\n");
+        assertRejected(options, "part-1", "only the first part", "--header");
+        options.hasHeader = true;
+        assertEquals(List.of("ann>bob", "cid>dan", "eve>fay"), importEdges(options));
+    }
+
+    @Test
+    void detectsGraphalyticsParts() throws IOException {
+        writeFile("calls.e.0", "1 2\n");
+        writeFile("calls.e.1", "2 3\n");
+        writeFile("calls.v.0", "1\n2\n");
+        writeFile("calls.v.1", "3\n4\n");
+        writeFile("calls.properties", "graph.calls.directed = true\n");
+        ImportOptions options = createOptions(directory.resolve("calls.e"));
+        assertEquals(List.of("1>2", "2>3"), importEdges(options));
+        assertEquals(List.of("1", "2", "3", "4"), importPeople(options));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-0~", "part-0.gz", "part-0.bak"})
+    void rejectsCopyOfAPart(String name) throws IOException {
+        ImportOptions options = createParts("1,2\n");
+        writeFile("parts/" + name, "1,2\n");
+        assertRejected(options, name, "copy");
+    }
+
+    @Test
+    void takesNoColumnFromAnEnclosingDirectoryUnasked() throws IOException {
+        assertEquals(List.of("1>2", "2>1"), importEdges(createOptions("source=konect/out.ring", "% sym\n1 2\n")));
+        assertEquals(List.of("1>2", "2>1"), importEdges(createOptions("v=2/edges.csv", "source,target\n1,2\n")));
+        ImportOptions options = createOptions("weight=0.5/edges.csv", "source,target\n1,1\n");
+        assertRejected(options, "--weight-column weight", "--weight-column none");
+        options.weightColumn = "weight";
+        assertEquals(List.of("1>1 weight=0.5"), importEdges(options));
+    }
+
+    private ImportOptions createParts(String... contents) throws IOException {
+        for (int index = 0; index < contents.length; index++) {
+            writeFile("parts/part-" + index, contents[index]);
+        }
+        ImportOptions options = createOptions(directory.resolve("parts"));
+        options.directed = true;
+        return options;
+    }
+}
