@@ -41,6 +41,11 @@
       <artifactId>parquet-format-structures</artifactId>
       <version>1.18.2</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>18.3.0</version>
+    </dependency>
     <!-- The Thrift classes in parquet-format-structures need it, but its POM does not say so. -->
     <dependency>
       <groupId>org.slf4j</groupId>

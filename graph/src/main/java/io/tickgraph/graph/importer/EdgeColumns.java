@@ -7,6 +7,7 @@ import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TextLayout;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +40,11 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         if (hasWeightInColumn3 && options.weightColumn == null && layer != 2) {
             weight = 2;
         }
-        Deque<Integer> unused =
-                new ArrayDeque<>(new EdgeColumns(source, target, weight, layer).findUnusedColumns(table));
+        Deque<Integer> unused = new EdgeColumns(source, target, weight, layer)
+                .findUnusedColumns(table).stream()
+                        .sorted(Comparator.comparing(
+                                column -> !table.isIndexColumn(column) || hasRowNumbers(table, column)))
+                        .collect(Collectors.toCollection(ArrayDeque::new));
         unused.removeIf(isEnclosing::test);
         int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
         if (unused.size() > unresolvedCount) {

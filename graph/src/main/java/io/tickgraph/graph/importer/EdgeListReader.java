@@ -5,6 +5,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.InputFiles;
 import io.tickgraph.graph.table.LayoutHints.Content;
+import io.tickgraph.graph.table.SkippedLines;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
 import io.tickgraph.graph.table.TextLayout;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -51,7 +53,7 @@ final class EdgeListReader {
                     IdColumn.of(table, columns.source(), "the source id").withPrefix(isBipartite ? "left:" : "");
             IdColumn target =
                     IdColumn.of(table, columns.target(), "the target id").withPrefix(isBipartite ? "right:" : "");
-            ColumnType weightType = table.getColumnType(Math.max(0, columns.weight()));
+            ColumnType weightType = columns.weight() < 0 ? ColumnType.OTHER : table.getValueType(columns.weight());
             int typeColumn = context.options().directed == null ? findTypeColumn(table) : -1;
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> {
@@ -107,6 +109,7 @@ final class EdgeListReader {
             Table table = new TableOpener(context)
                     .openEdgeTable(
                             file, format, continuesHeader ? Content.CONTINUED_EDGES : Content.EDGES, isKnownHeader);
+            checkSkippedLines(tables, table, options);
             if (table.getColumnCount() > 0) {
                 tables.add(table);
             } else {
@@ -114,6 +117,22 @@ final class EdgeListReader {
             }
         }
         return tables;
+    }
+
+    /** A header below the skipped lines shows that they are no data. */
+    private static void checkSkippedLines(List<Table> earlierParts, Table part, ImportOptions options)
+            throws IOException {
+        Optional<TextLayout> firstLayout = earlierParts.stream().findFirst().flatMap(Table::findLayout);
+        if (options.skippedLineCount > 0
+                && firstLayout.isPresent()
+                && part.findLayout().isPresent()
+                && !part.hasHeader()) {
+            SkippedLines.checkNoRowIsSkipped(
+                    options.toTextFile(earlierParts.getFirst().getFile()),
+                    firstLayout.get(),
+                    options.toTextFile(part.getFile()),
+                    options.skippedLineCount);
+        }
     }
 
     /** A part without a header, as {@code split} produces, has the columns of the first part. */

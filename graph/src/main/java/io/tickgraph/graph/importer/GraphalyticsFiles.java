@@ -3,11 +3,15 @@ package io.tickgraph.graph.importer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.spill.RecordStore;
 import io.tickgraph.graph.table.InputFiles;
+import io.tickgraph.graph.table.Table;
+import io.tickgraph.graph.table.TableScanner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -57,12 +61,35 @@ final class GraphalyticsFiles {
                 throw new InvalidInputException(file.get() + ": " + exception.getMessage(), exception);
             }
         }
-        return properties.stringPropertyNames().stream()
-                .filter(key -> key.endsWith("." + keySuffix))
-                .sorted()
-                .findFirst()
-                .map(properties::getProperty)
-                .map(String::strip);
+        String ownValue =
+                properties.getProperty("graph." + InputFiles.getFileName(resolveSibling(edgeFile, "." + keySuffix)));
+        List<String> values = ownValue != null
+                ? List.of(ownValue.strip())
+                : properties.stringPropertyNames().stream()
+                        .filter(key -> key.endsWith("." + keySuffix))
+                        .map(key -> properties.getProperty(key).strip())
+                        .distinct()
+                        .toList();
+        checkInput(
+                values.size() < 2,
+                "The .properties file of %s has several values of %s, and none under this graph's name.",
+                edgeFile,
+                keySuffix);
+        return values.stream().findFirst();
+    }
+
+    /** Adds the vertices of the vertex list, for an import whose people table is another file. */
+    static void addVertices(List<Path> vertexFiles, ImportContext context) throws IOException {
+        var tables = new ArrayList<Table>();
+        for (Path file : vertexFiles) {
+            tables.add(new TableOpener(context).openPeopleTable(file));
+        }
+        var store = new RecordStore(context.spillDirectory(), 1);
+        TableScanner.scanRows(tables, part -> {
+            IdColumn ids = IdColumn.of(tables.get(part), 0, "the id");
+            var sink = new RecordSink(context, store);
+            return sink.createHandler(row -> sink.startPerson(context.idParser().parseId(row, ids)));
+        });
     }
 
     private static Optional<Path> findSibling(Path edgeFile, String extension) {

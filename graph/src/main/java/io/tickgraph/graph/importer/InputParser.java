@@ -86,6 +86,9 @@ final class InputParser {
         if (peopleReader != null) {
             peopleReader.readPeople();
         }
+        if (format == ImportFormat.GRAPHALYTICS && !options.peoplePaths.isEmpty()) {
+            GraphalyticsFiles.addVertices(GraphalyticsFiles.findVertexFiles(edgeFiles.getFirst()), context);
+        }
         var socioPatternsReader = new SocioPatternsReader(context);
         EdgeCollector edges = switch (format) {
             case CSV, PARQUET, SNAP -> EdgeListReader.readEdges(edgeFiles, format, options.isDirected(false), context);

@@ -79,6 +79,16 @@ final class PeopleReader {
                         columnNames.get(column), categorical.contains(column) || hasStringType(column), options))
                 .toList();
         store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
+        List<String> ignoredNames = IntStream.range(0, columnNames.size())
+                .filter(column ->
+                        column != idColumn && Arrays.stream(attributeColumns).noneMatch(used -> used == column))
+                .mapToObj(columnNames::get)
+                .toList();
+        if (!ignoredNames.isEmpty()) {
+            context.notes()
+                    .add("Ignored columns of the people: " + ColumnRole.quoteNames(ignoredNames)
+                            + ". To import one, list it in --attributes.");
+        }
     }
 
     private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {
@@ -188,7 +198,7 @@ final class PeopleReader {
                     int column = columnsByPart.get(part)[attributeColumns[attribute]];
                     attributes
                             .get(attribute)
-                            .inspectField(row, column, tables.get(part).getColumnType(column));
+                            .inspectField(row, column, tables.get(part).getValueType(column));
                 }
             };
         });

@@ -12,6 +12,8 @@ public enum ColumnType {
     DECIMAL,
     /** 32-bit floating-point numbers, which round integers above 2^24. */
     FLOAT32,
+    /** Durations as integers in a unit that the writer chose, such as nanoseconds. */
+    SUBSECOND_DURATION,
     /** Any other declared type, formatted independently of a locale. */
     OTHER;
 

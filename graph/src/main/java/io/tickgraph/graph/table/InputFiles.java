@@ -3,6 +3,7 @@ package io.tickgraph.graph.table;
 import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,10 +93,23 @@ public final class InputFiles {
 
     /** Returns the files {@code prefix}.0, {@code prefix}.1 and so on. */
     public static List<Path> listNumberedParts(Path prefix) throws IOException {
-        return listFiles(
-                Objects.requireNonNullElse(prefix.getParent(), Path.of("")),
-                Pattern.compile(Pattern.quote(getFileName(prefix)) + "\\.\\d+(\\.gz)?")
-                        .asMatchPredicate());
+        Pattern pattern = Pattern.compile(Pattern.quote(getFileName(prefix)) + "\\.(\\d+)(\\.gz)?");
+        List<Path> parts =
+                listFiles(Objects.requireNonNullElse(prefix.getParent(), Path.of("")), pattern.asMatchPredicate());
+        List<BigInteger> numbers = parts.stream()
+                .map(part -> new BigInteger(pattern.matcher(getFileName(part)).replaceFirst("$1")))
+                .distinct()
+                .sorted()
+                .toList();
+        // Numbers that start higher, such as dates, may have gaps.
+        for (int index = 1; index < numbers.size() && numbers.getFirst().bitLength() <= 1; index++) {
+            BigInteger expected = numbers.get(index - 1).add(BigInteger.ONE);
+            if (!numbers.get(index).equals(expected)) {
+                throw new InvalidInputException(
+                        prefix + " has no part " + expected + ". If none is missing, give the parts as arguments.");
+            }
+        }
+        return parts;
     }
 
     /** Rejects the absolute {@code directory} if it is a Delta Lake table or a partition of one. */

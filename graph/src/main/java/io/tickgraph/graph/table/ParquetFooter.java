@@ -9,14 +9,23 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Type;
+import org.apache.commons.codec.binary.Base64;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.parquet.format.ColumnChunk;
@@ -28,18 +37,22 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
-/** The parts of a Parquet file that DuckDB ignores or misreads: page checksums, long decimals and pandas' metadata. */
-final class ParquetFooter {
+/**
+ * The parts of a Parquet file that DuckDB ignores or misreads: page checksums, long decimals, and the metadata of pandas and
+ * Arrow.
+ *
+ * @param indexNames the stored columns that pandas shows as the index, before all others
+ * @param subsecondDurationNames the columns of durations whose integers count another unit than seconds
+ */
+record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, List<String> subsecondDurationNames) {
     private static final int MAX_DECIMAL_PRECISION = 38;
     private static final int TRAILER_BYTES = 8;
 
     /** A named index of pandas, which has the value {@code start + step * rowIndex} and no column in the file. */
     record RangeIndex(String name, long start, long step) {}
 
-    private ParquetFooter() {}
-
-    /** Rejects {@code file} if DuckDB would return wrong values for it. Returns its named range indexes. */
-    static List<RangeIndex> inspectFile(Path file) {
+    /** Rejects {@code file} if DuckDB would return wrong values for it. */
+    static ParquetFooter inspectFile(Path file) {
         try (FileChannel channel = FileChannel.open(file)) {
             long trailerOffset = channel.size() - TRAILER_BYTES;
             int footerBytes = Integer.reverseBytes(new DataInputStream(openStream(channel, trailerOffset)).readInt());
@@ -58,8 +71,19 @@ final class ParquetFooter {
                     verifyPages(file, channel, chunk.getMeta_data());
                 }
             }
-            return readRangeIndexes(file, metadata);
-        } catch (IOException exception) {
+            JsonNode indexColumns = new ObjectMapper()
+                    .readTree(findValue(metadata, "pandas").orElse("{}"))
+                    .path("index_columns");
+            return new ParquetFooter(
+                    readRangeIndexes(file, indexColumns, metadata.getNum_rows()),
+                    indexColumns
+                            .valueStream()
+                            .map(node -> node.asText().strip())
+                            .toList(),
+                    findValue(metadata, "ARROW:schema")
+                            .map(ParquetFooter::listSubsecondDurations)
+                            .orElse(List.of()));
+        } catch (IOException | IndexOutOfBoundsException exception) {
             throw new InvalidInputException(
                     file + " is not a readable Parquet file: " + exception.getMessage(), exception);
         }
@@ -89,31 +113,50 @@ final class ParquetFooter {
         }
     }
 
-    private static List<RangeIndex> readRangeIndexes(Path file, FileMetaData metadata) throws IOException {
+    private static Optional<String> findValue(FileMetaData metadata, String key) {
+        return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
+                .filter(entry -> entry.getKey().equals(key) && entry.isSetValue())
+                .map(KeyValue::getValue)
+                .findFirst();
+    }
+
+    private static List<RangeIndex> readRangeIndexes(Path file, JsonNode indexColumns, long rowCount) {
         var indexes = new ArrayList<RangeIndex>();
-        for (KeyValue entry : Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
-            if (!entry.getKey().equals("pandas") || !entry.isSetValue()) {
+        for (JsonNode node : indexColumns) {
+            if (!node.path("kind").asText().equals("range") || !node.hasNonNull("name")) {
                 continue;
             }
-            for (JsonNode node : new ObjectMapper().readTree(entry.getValue()).path("index_columns")) {
-                if (!node.path("kind").asText().equals("range") || !node.hasNonNull("name")) {
-                    continue;
-                }
-                var index = new RangeIndex(
-                        node.path("name").asText().strip(),
-                        node.path("start").asLong(),
-                        node.path("step").asLong());
-                checkInput(
-                        index.step() != 0
-                                && Math.ceilDiv(node.path("stop").asLong() - index.start(), index.step())
-                                        == metadata.getNum_rows(),
-                        "%s does not store the values of the pandas index %s. Write it with to_parquet(index=True).",
-                        file,
-                        Row.quoteText(index.name()));
-                indexes.add(index);
-            }
+            var index = new RangeIndex(
+                    node.path("name").asText().strip(),
+                    node.path("start").asLong(),
+                    node.path("step").asLong());
+            checkInput(
+                    index.step() != 0
+                            && Math.ceilDiv(node.path("stop").asLong() - index.start(), index.step()) == rowCount,
+                    "%s does not store the values of the pandas index %s. Write it with to_parquet(index=True).",
+                    file,
+                    Row.quoteText(index.name()));
+            indexes.add(index);
         }
         return indexes;
+    }
+
+    /** {@code encodedSchema} is an Arrow message in Base64: a marker of -1 in newer files, a length, and the content. */
+    private static List<String> listSubsecondDurations(String encodedSchema) {
+        ByteBuffer bytes = ByteBuffer.wrap(Base64.decodeBase64(encodedSchema));
+        bytes.position(bytes.getInt(0) == -1 ? 2 * Integer.BYTES : Integer.BYTES);
+        var names = new ArrayList<String>();
+        if (Message.getRootAsMessage(bytes.slice()).header(new Schema()) instanceof Schema schema) {
+            for (int index = 0; index < schema.fieldsLength(); index++) {
+                Field field = schema.fields(index);
+                if (field.typeType() == Type.Duration
+                        && field.type(new Duration()) instanceof Duration duration
+                        && duration.unit() != TimeUnit.SECOND) {
+                    names.add(String.valueOf(field.name()).strip());
+                }
+            }
+        }
+        return names;
     }
 
     /** The stream needs no closing, and is valid until the next call. */

@@ -33,6 +33,7 @@ public final class ParquetTable implements Table {
     /** Columns of bytes. Some writers store text without marking it as such. */
     private final BitSet binaryColumns = new BitSet();
 
+    private final BitSet indexColumns = new BitSet();
     private final Charset binaryEncoding;
     private final long rowCount;
 
@@ -58,8 +59,16 @@ public final class ParquetTable implements Table {
         } catch (SQLException exception) {
             throw createError(exception);
         }
-        for (ParquetFooter.RangeIndex index : ParquetFooter.inspectFile(file)) {
+        ParquetFooter footer = ParquetFooter.inspectFile(file);
+        for (int column = 0; column < columnNames.size(); column++) {
+            indexColumns.set(column, footer.indexNames().contains(columnNames.get(column)));
+            if (footer.subsecondDurationNames().contains(columnNames.get(column))) {
+                columnTypes.set(column, ColumnType.SUBSECOND_DURATION);
+            }
+        }
+        for (ParquetFooter.RangeIndex index : footer.rangeIndexes()) {
             if (!columnNames.contains(index.name())) {
+                indexColumns.set(columnNames.size());
                 columnNames.add(index.name());
                 selectExpressions.add(formatExpression(
                         "(" + index.start() + ") + (" + index.step() + ") * file_row_number", "BIGINT"));
@@ -90,6 +99,11 @@ public final class ParquetTable implements Table {
     @Override
     public ColumnType getColumnType(int column) {
         return columnTypes.get(column);
+    }
+
+    @Override
+    public boolean isIndexColumn(int column) {
+        return indexColumns.get(column);
     }
 
     @Override

@@ -105,6 +105,11 @@ public final class PartitionedTable implements Table {
     }
 
     @Override
+    public boolean isIndexColumn(int column) {
+        return part.isIndexColumn(column);
+    }
+
+    @Override
     public Optional<TextLayout> findLayout() {
         return part.findLayout();
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.graph.table;
 
+import io.tickgraph.api.InvalidInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,21 @@ public interface Table {
     }
 
     ColumnType getColumnType(int column);
+
+    /** Returns the type of a column that becomes a weight or an attribute. Rejects one whose numbers lack a known unit. */
+    default ColumnType getValueType(int column) {
+        if (getColumnType(column) == ColumnType.SUBSECOND_DURATION) {
+            throw new InvalidInputException(
+                    getFile() + ": the column " + Row.quoteText(getColumnName(column))
+                            + " holds durations in fractions of a second. Export it as numbers, for example with dt.total_seconds().");
+        }
+        return getColumnType(column);
+    }
+
+    /** Returns whether {@code column} is an index of pandas, which it shows first but stores last. */
+    default boolean isIndexColumn(int column) {
+        return false;
+    }
 
     /** Returns the layout of a delimited text file. */
     default Optional<TextLayout> findLayout() {

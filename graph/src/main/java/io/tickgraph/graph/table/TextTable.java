@@ -16,6 +16,8 @@ public final class TextTable implements Table {
         COMMENT,
         /** The first column holds no id, so a value such as "#1" is data. */
         DATA,
+        /** The first column holds no id, and other rows start without # or %. */
+        AMBIGUOUS_IF_WELL_FORMED,
         /** The first column may hold text ids. */
         DATA_IF_WELL_FORMED,
         /** The first column holds text ids, so a line such as "# 1,b" is ambiguous. */
@@ -41,7 +43,11 @@ public final class TextTable implements Table {
     /** Infers the layout of {@code file}. */
     public static TextTable open(TextFile file, LayoutHints hints) throws IOException {
         TextLayout layout = TextLayout.detectLayout(file, hints);
-        return createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds());
+        TextTable table = createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds());
+        if (table.commentRule != CommentRule.DATA || layout.sampleRows().isEmpty()) {
+            return table;
+        }
+        return new TextTable(file, layout, table.delimiter, CommentRule.AMBIGUOUS_IF_WELL_FORMED);
     }
 
     /** Infers the layout of {@code file} from its header, which is required; see {@link DataTables#parseTable}. */
@@ -149,10 +155,15 @@ public final class TextTable implements Table {
             return true;
         }
         String line = chunk.getText(index);
-        if (layout.mayBeRow(line)) {
+        boolean isAmbiguous;
+        if (commentRule == CommentRule.AMBIGUOUS_IF_WELL_FORMED) {
+            isAmbiguous = TextSample.splitLine(line, delimiter).length == layout.columnCount();
+        } else if (layout.mayBeRow(line)) {
             return false;
+        } else {
+            isAmbiguous = commentRule == CommentRule.TEXT_IDS && layout.hasUnspacedFields(line);
         }
-        if (commentRule == CommentRule.TEXT_IDS && layout.hasUnspacedFields(line)) {
+        if (isAmbiguous) {
             throw Row.createError(
                     file.path(),
                     chunk.getLineNumber(index),

@@ -113,6 +113,22 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void importsNoRowThatIsCommentedOut() throws IOException {
+        String rows = ",source,target\n0,1,2\n# day 2\n";
+        assertEquals(List.of("1>2"), importEdges(createDirectedOptions(rows)));
+        for (String line : List.of("# 1,2,3", "#2,3,4", "%3,4,5")) {
+            assertRejected(createDirectedOptions(rows + line), "line 4", "comment or data");
+        }
+    }
+
+    @Test
+    void reportsIgnoredColumnsOfPeople() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n1,1\n");
+        options.peoplePaths = List.of(writeFile("people.csv", ",id,age\nnorth,1,30\n"));
+        assertContains(runImport(options).formatText(), "Ignored columns of the people: \"column_1\"");
+    }
+
+    @Test
     void readsHeaderCellWithLineBreak() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\n1,1\n");
         options.peoplePaths = List.of(writeFile("people.csv", "id,\"smoker\n(yes/no)\",age\r\n1,no,34\r\n"));

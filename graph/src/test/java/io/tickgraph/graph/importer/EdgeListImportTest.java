@@ -41,7 +41,7 @@ final class EdgeListImportTest extends ImportFixture {
                 "source id\ttarget id\n1\t2\n2\t100000\n",
                 "source,target,note\n1,2,\"a, \"\"b\"\"\n3,4,c\"\n2,100000,5'10\"\n",
                 "note,source,target\n#1,1,2\n#2,2,100000\n",
-                "note,source,target\n7,1,2\n#2,2,100000\n",
+                "note,source,target\n7,1,2\n\"#2\",2,100000\n",
                 "#,source,target\n1,1,2\n2,2,100000\n",
                 "1,2,\n2,100000,\n"
             })

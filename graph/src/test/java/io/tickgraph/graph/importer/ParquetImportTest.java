@@ -111,6 +111,26 @@ final class ParquetImportTest extends ImportFixture {
     }
 
     @Test
+    void takesIndexOfPandasAsTheFirstColumn() throws IOException, SQLException {
+        ImportOptions options = createOptions(writeParquet(
+                "edges.parquet",
+                "SELECT 2 AS infectee, 1 AS infector",
+                "(KV_METADATA {pandas: '{\"index_columns\": [\"infector\"]}'})"));
+        options.directed = true;
+        assertEquals(List.of("1>2"), importEdges(options));
+    }
+
+    /** pyarrow wrote ten minutes as duration("s") in the column seconds, and as duration("ns") in weight. */
+    @Test
+    void rejectsDurationsInFractionsOfASecond() throws IOException {
+        ImportOptions options = createOptions(writeFile("edges.parquet", readResource("durations.parquet")));
+        options.directed = true;
+        assertRejected(options, "weight", "durations");
+        options.weightColumn = "seconds";
+        assertEquals(List.of("1>2 weight=600.0"), importEdges(options));
+    }
+
+    @Test
     void readsLargeSinglePrecisionNumberExactly() throws IOException, SQLException {
         ImportOptions options = createOptions("edges.csv", "1,1\n");
         options.peoplePaths = List.of(writeParquet("people.parquet", "SELECT 1 AS id, 123456792::FLOAT AS income"));

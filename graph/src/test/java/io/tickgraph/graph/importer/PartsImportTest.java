@@ -74,6 +74,40 @@ final class PartsImportTest extends ImportFixture {
         assertEquals(List.of("1>1 weight=0.5"), importEdges(options));
     }
 
+    @Test
+    void skipsNoRowOfALaterPart() throws IOException {
+        ImportOptions options = createParts("Survey\nfirst,second\n1,2\n", "3,4\n5,6\n");
+        options.skippedLineCount = 1;
+        assertRejected(options, "part-1", "line 1", "--skip-lines");
+        writeFile("parts/part-1", "Survey\n3,4\n");
+        assertEquals(List.of("1>2", "3>4"), importEdges(options));
+    }
+
+    @Test
+    void rejectsGapInPartNumbers() throws IOException {
+        writeFile("edges.0", "1,2\n");
+        writeFile("edges.2", "3,4\n");
+        assertRejected(createOptions(directory.resolve("edges")), "no part 1");
+    }
+
+    @Test
+    void rejectsTwoSpellingsOfANumericLabel() throws IOException {
+        ImportOptions options = createParts("source,target,layer\n1,2,1\n", "source,target,layer\n3,4,1.0\n");
+        assertRejected(options, "similar labels");
+        options.similarLabels = SimilarLabels.MERGE;
+        assertEquals(List.of("1>2 layer='1'", "3>4 layer='1'"), importEdges(options));
+    }
+
+    @Test
+    void readsGraphalyticsFilesBesideAPeopleTable() throws IOException {
+        ImportOptions options = createOptions("town.e", "1 2\n");
+        writeFile("town.v", "1\n2\n3\n");
+        writeFile("town.properties", "graph.a.directed = false\ngraph.town.directed = true\n");
+        options.peoplePaths = List.of(writeFile("people.csv", "id,risk\n1,high\n2,low\n"));
+        assertEquals(List.of("1 risk='high'", "2 risk='low'", "3 risk=''"), importPeople(options));
+        assertEquals(List.of("1>2"), importEdges(options));
+    }
+
     private ImportOptions createParts(String... contents) throws IOException {
         for (int index = 0; index < contents.length; index++) {
             writeFile("parts/part-" + index, contents[index]);
