@@ -31,6 +31,7 @@ public final class GraphDirectory {
 
     /** Reads and validates the manifest; throws {@link InvalidInputException} if that fails. */
     public static GraphManifest readManifest(Path directory) {
+        GraphReplacement.awaitCompletion(directory);
         Path path = directory.resolve(MANIFEST_FILE_NAME);
         checkInput(
                 Files.isRegularFile(path),

@@ -1,7 +1,6 @@
 package io.tickgraph.graph;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -15,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +23,8 @@ import java.util.stream.Stream;
 
 /** Writes a graph directory. An existing graph there is replaced only after all new files are durable. */
 public final class GraphWriter {
-    private static final String LOCK_FILE_NAME = ".lock";
-    private static final String TEMPORARY_SUFFIX = ".tmp";
+    static final String LOCK_FILE_NAME = ".lock";
+    static final String TEMPORARY_SUFFIX = ".tmp";
     private static final Pattern GRAPH_FILE_NAME =
             Pattern.compile("((graph|origin)\\.json|(shard|ids)-\\d{4}\\.bin)(\\.tmp)?");
 
@@ -135,13 +133,16 @@ public final class GraphWriter {
         Files.createDirectories(directory);
         try (FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE)) {
             checkInput(lockFile.tryLock() != null, "Another process is writing a graph to %s", directory);
+            GraphReplacement.completeRenames(directory);
             deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
             try {
                 GraphManifest manifest = stager.stageFiles();
                 publishFiles(directory, manifest);
                 return manifest;
             } finally {
-                deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
+                if (!GraphReplacement.isPending(directory)) {
+                    deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
+                }
             }
         }
     }
@@ -155,7 +156,6 @@ public final class GraphWriter {
         }
     }
 
-    /** Renames the manifest after the files that it lists. After a crash between the renames, readers detect the mismatch by SHA-256. */
     private static void publishFiles(Path directory, GraphManifest manifest) throws IOException {
         byte[] json = manifest.withOrigin(GraphOrigin.UNKNOWN).toJson().getBytes(StandardCharsets.UTF_8);
         checkInput(
@@ -163,15 +163,8 @@ public final class GraphWriter {
                 "The graph manifest has %d bytes, but the limit is %d. Omit text attributes with many distinct values.",
                 json.length,
                 GraphDirectory.MAX_MANIFEST_BYTES);
-        var publishedNames = new LinkedHashSet<String>();
-        for (String name : listFileNames(directory)) {
-            if (GRAPH_FILE_NAME.matcher(name).matches() && name.endsWith(TEMPORARY_SUFFIX)) {
-                publishedNames.add(name.substring(0, name.length() - TEMPORARY_SUFFIX.length()));
-            }
-        }
         Files.write(
                 directory.resolve(GraphDirectory.MANIFEST_FILE_NAME + TEMPORARY_SUFFIX), json, CREATE_NEW, WRITE, SYNC);
-        publishedNames.add(GraphDirectory.MANIFEST_FILE_NAME);
         Path originPath = directory.resolve(GraphDirectory.ORIGIN_FILE_NAME);
         if (!manifest.origin().equals(GraphOrigin.UNKNOWN)) {
             Files.writeString(
@@ -180,19 +173,20 @@ public final class GraphWriter {
                     CREATE_NEW,
                     WRITE,
                     SYNC);
-            publishedNames.add(GraphDirectory.ORIGIN_FILE_NAME);
         }
-        Files.deleteIfExists(originPath); // After a crash, a graph may lack its origin, but never has another graph's.
-        for (String name : publishedNames) {
-            Files.move(directory.resolve(name + TEMPORARY_SUFFIX), directory.resolve(name), ATOMIC_MOVE);
-        }
-        deleteGraphFiles(directory, name -> !publishedNames.contains(name));
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        GraphReplacement.replaceFiles(directory, listStagedNames(directory));
     }
 
-    private static void deleteGraphFiles(Path directory, Predicate<String> nameFilter) throws IOException {
+    /** Returns the names that the staged files will have. */
+    static List<String> listStagedNames(Path directory) throws IOException {
+        return listFileNames(directory).stream()
+                .filter(name -> GRAPH_FILE_NAME.matcher(name).matches() && name.endsWith(TEMPORARY_SUFFIX))
+                .map(name -> name.substring(0, name.length() - TEMPORARY_SUFFIX.length()))
+                .sorted()
+                .toList();
+    }
+
+    static void deleteGraphFiles(Path directory, Predicate<String> nameFilter) throws IOException {
         for (String name : listFileNames(directory)) {
             if (GRAPH_FILE_NAME.matcher(name).matches() && nameFilter.test(name)) {
                 Files.delete(directory.resolve(name));

@@ -42,6 +42,21 @@ class GraphWriterTest {
         assertFalse(Files.exists(directory.resolve("shard-0000.bin.tmp")));
     }
 
+    @Test
+    void readerCompletesInterruptedReplacement() throws IOException {
+        writeGraph(4);
+        Path obstacle = GraphDirectory.getShardPath(directory, 1);
+        Files.delete(obstacle);
+        Files.createDirectory(obstacle);
+        assertThrows(IOException.class, () -> writeGraph(3));
+        Files.delete(obstacle);
+
+        try (Graph graph = Graph.open(directory)) {
+            assertEquals(3, graph.getManifest().shardCount());
+        }
+        assertFalse(Files.exists(GraphDirectory.getShardPath(directory, 3)));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"edges.csv", "graph.json", "origin.json"})
     void refusesDirectoryWithUnrelatedFile(String fileName) throws IOException {

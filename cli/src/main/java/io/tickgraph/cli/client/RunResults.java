@@ -4,6 +4,8 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.TickCalendar;
+import io.tickgraph.engine.results.LockFile;
+import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ProgressListener;
 import io.tickgraph.engine.results.Provenance;
@@ -149,6 +151,22 @@ public final class RunResults {
      */
     public Extent writeResults(Path outputDirectory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
+        try (OutputDirectory output = lockOutput(outputDirectory)) {
+            return writeResults(output, listener, waitListener);
+        }
+    }
+
+    /** Creates and locks {@code outputDirectory}, unless the selection is invalid. */
+    public OutputDirectory lockOutput(Path outputDirectory) throws IOException {
+        var _ = listFileNames();
+        checkSelectedTicks(client.getRun(runId));
+        return OutputDirectory.lockDirectory(outputDirectory, OutputDirectory.Kind.RUN);
+    }
+
+    /** Like {@link #writeResults(Path, TransferListener, Consumer)}, for a directory that the caller has locked. */
+    public Extent writeResults(
+            OutputDirectory outputDirectory, TransferListener listener, Consumer<String> waitListener)
+            throws IOException {
         RunStatus status = client.getRun(runId);
         int lastTick = checkSelectedTicks(status);
         if (status.firstSuspectTick() < 0) {
@@ -163,7 +181,7 @@ public final class RunResults {
         }
         throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId + " could not be reproduced, so "
                 + writtenTicks + " were written to "
-                + outputDirectory + ". Check earlier ticks with 'tickgraph verify' before using them. "
+                + outputDirectory.getPath() + ". Check earlier ticks with 'tickgraph verify' before using them. "
                 + status.reason());
     }
 
@@ -202,14 +220,15 @@ public final class RunResults {
      */
     public Extent followRun(
             RunStatus status,
-            Path outputDirectory,
+            OutputDirectory outputDirectory,
             IOSupplier<Target> targets,
             TransferListener listener,
             Consumer<String> waitListener)
             throws IOException {
         try (var results = ResultDirectory.open(
                         outputDirectory, downloadProvenance(), describeRun(status), listFileNames());
-                var ticks = new TicksWriter(outputDirectory, getSchemaAt(Integer.MAX_VALUE), firstSelectedTick)) {
+                var ticks =
+                        new TicksWriter(outputDirectory.getPath(), getSchemaAt(Integer.MAX_VALUE), firstSelectedTick)) {
             WrittenTables tables = streamTables(
                     results.getStagingDirectory(),
                     targets,
@@ -307,7 +326,9 @@ public final class RunResults {
                     "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
         }
         TableWriter.preloadEncoder(file);
-        try (var downloads = new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener);
+        try (var _ = LockFile.lockOutputFile(file);
+                var downloads =
+                        new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener);
                 var ids = new DownloadedIds()) {
             var backoff = new Backoff(MAX_POLL_INTERVAL);
             while (true) {

@@ -5,6 +5,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.engine.results.GraphExporter;
+import io.tickgraph.engine.results.LockFile;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.Graph;
@@ -50,11 +51,13 @@ public final class GraphExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path edgeFile = outputDirectory.resolve("edges." + format.getExtension());
         Path peopleFile = outputDirectory.resolve("people." + format.getExtension());
-        // Users' original data often has these names, and columns that the graph lacks.
-        for (Path file : List.of(edgeFile, peopleFile)) {
-            checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
-        }
-        try (Graph graph = Graph.open(graphDirectory)) {
+        try (Graph graph = Graph.open(graphDirectory);
+                var _ = LockFile.lockOutputFile(edgeFile);
+                var _ = LockFile.lockOutputFile(peopleFile)) {
+            // Users' original data often has these names, and columns that the graph lacks.
+            for (Path file : List.of(edgeFile, peopleFile)) {
+                checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
+            }
             try (ProgressBar progressBar = ProgressBar.createForPeople("write")) {
                 GraphExporter.writeTables(graph, edgeFile, peopleFile, progressBar::setProgress);
             }

@@ -44,6 +44,7 @@ public final class ReferenceCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Scenario scenario = scenarioOptions.readScenario();
+        scenarioOptions.checkInputsKept(outputDirectory);
         PrintWriter errorOutput = command.commandLine().getErr();
         ScenarioSource source = scenarioOptions.describeSource();
         var details = RunDetails.describeLocalRun("", ClusterClient.LOGIN_NAME, source.name(), source.overrides());

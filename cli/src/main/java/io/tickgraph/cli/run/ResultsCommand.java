@@ -3,6 +3,7 @@ package io.tickgraph.cli.run;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.scenario.OutputFormat;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,23 +42,24 @@ public final class ResultsCommand extends ExistingRunCommand {
 
     @Override
     int executeCommand(ClusterClient client) throws IOException {
-        writeResults(
-                new RunResults(client, runId)
-                        .selectTable(tableName)
-                        .selectFormat(format)
-                        .selectTicks(from, to),
-                outputDirectory);
+        RunResults results = new RunResults(client, runId)
+                .selectTable(tableName)
+                .selectFormat(format)
+                .selectTicks(from, to);
+        try (OutputDirectory output = results.lockOutput(outputDirectory)) {
+            writeResults(results, output);
+        }
         return ExitCode.OK;
     }
 
-    static void writeResults(RunResults results, Path outputDirectory) throws IOException {
+    static void writeResults(RunResults results, OutputDirectory outputDirectory) throws IOException {
         RunResults.Extent extent;
         try (ProgressBar ticks = ProgressBar.createForTicks("ticks.csv");
                 ProgressBar download = ProgressBar.createForBytes("download")) {
             extent = results.setTickListener((tick, lastTick) -> showTick(ticks, tick, lastTick))
                     .writeResults(outputDirectory, download::setProgress, download::printMessage);
         }
-        reportExtent(extent, outputDirectory);
+        reportExtent(extent, outputDirectory.getPath());
     }
 
     /** Ends the bar's line at the last tick, since the download's bar follows. */

@@ -4,11 +4,11 @@ import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,7 +23,7 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
     private static final long POLL_INTERVAL_MILLIS = 1000;
 
     private final ClusterClient client;
-    private final Path outputDirectory;
+    private final OutputDirectory outputDirectory;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("results").factory());
     private final CountDownLatch runEnd = new CountDownLatch(1);
@@ -32,7 +32,7 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
     private volatile RunResults.Target target = new RunResults.Target(-1, false);
     private boolean hasReportedFailure;
 
-    ResultsFollower(ClusterClient client, RunStatus submitted, Path outputDirectory) {
+    ResultsFollower(ClusterClient client, RunStatus submitted, OutputDirectory outputDirectory) {
         this.client = client;
         this.outputDirectory = outputDirectory;
         task = executor.submit(() -> new RunResults(client, submitted.runId())
@@ -63,7 +63,7 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
         runEnd.countDown();
         RunResults.Extent extent = ResultTasks.awaitResult(task);
         download.close();
-        ResultsCommand.reportExtent(extent, outputDirectory);
+        ResultsCommand.reportExtent(extent, outputDirectory.getPath());
     }
 
     /** Discards unfinished files. */

@@ -3,6 +3,7 @@ package io.tickgraph.cli.run;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
@@ -15,7 +16,6 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -76,19 +76,23 @@ public final class RunCommand implements Callable<Integer> {
         labels.parseLabels(); // Refuses invalid labels before any upload.
         Scenario scenario = inputs.readScenario();
         GraphManifest graph = GraphDirectory.readManifest(inputs.graphDirectory);
-        vertexIdsChecked = validateLocally(scenario, graph);
-        return cluster.isSpecified() ? runOnCluster(scenario) : runLocally(scenario, graph);
+        ModelDefinition model = ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
+        vertexIdsChecked = checkVertexIds(model, graph);
+        if (cluster.isSpecified() && outputDirectory == null) {
+            return runOnCluster(scenario, null);
+        }
+        try (var output = OutputDirectory.lockDirectory(getOutputDirectory(), OutputDirectory.Kind.RUN)) {
+            inputs.checkInputsKept(output.getPath());
+            ResultDirectory.checkReplaceable(
+                    output,
+                    new Provenance(graph, scenario),
+                    OutputTables.listFileNames(List.of(model), ResultSelection.selectAll(scenario.getOutputFormats())));
+            return cluster.isSpecified() ? runOnCluster(scenario, output) : runLocally(scenario, graph, output);
+        }
     }
 
-    /** Refuses invalid input before any upload. Returns false if it could not check vertex ids without the shard files. */
-    private boolean validateLocally(Scenario scenario, GraphManifest manifest) throws IOException {
-        ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
-        if (outputDirectory != null || !cluster.isSpecified()) {
-            ResultDirectory.checkReplaceable(
-                    getOutputDirectory(),
-                    new Provenance(manifest, scenario),
-                    OutputTables.listFileNames(List.of(model), ResultSelection.selectAll(scenario.getOutputFormats())));
-        }
+    /** Refuses absent ids before any upload. Returns false if it could not check them without the shard files. */
+    private boolean checkVertexIds(ModelDefinition model, GraphManifest manifest) throws IOException {
         if (model.requiredVertices().isEmpty()) {
             return true;
         }
@@ -101,10 +105,7 @@ public final class RunCommand implements Callable<Integer> {
         return true;
     }
 
-    private int runOnCluster(Scenario scenario) throws IOException {
-        if (outputDirectory != null) {
-            Files.createDirectories(outputDirectory);
-        }
+    private int runOnCluster(Scenario scenario, @Nullable OutputDirectory output) throws IOException {
         try (ClusterClient client = cluster.openClient()) {
             RunStatus submitted = submitRun(
                     client,
@@ -115,10 +116,10 @@ public final class RunCommand implements Callable<Integer> {
                 return ExitCode.OK;
             }
             System.err.println(RunWatcher.formatState(submitted) + "\nIt continues if this command is interrupted.");
-            if (outputDirectory == null) {
+            if (output == null) {
                 return RunWatcher.reportOutcome(RunWatcher.watchRun(client, submitted, (_, _) -> {}));
             }
-            try (var results = new ResultsFollower(client, submitted, outputDirectory)) {
+            try (var results = new ResultsFollower(client, submitted, output)) {
                 RunStatus ended = RunWatcher.watchRun(client, submitted, results);
                 int exitStatus = RunWatcher.reportOutcome(ended);
                 results.finishResults(ended);
@@ -132,16 +133,15 @@ public final class RunCommand implements Callable<Integer> {
                 outputDirectory, Path.of(inputs.describeSource().name() + "-results"));
     }
 
-    private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
-        Path directory = getOutputDirectory();
+    private int runLocally(Scenario scenario, GraphManifest graph, OutputDirectory output) throws IOException {
         String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.formatInputs());
         try (var local = TemporaryCluster.startCluster(
-                directory.resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
+                output.getPath().resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);
             if (submitted.committedTick() >= 0) {
                 System.err.println("Resuming after tick " + submitted.committedTick());
             }
-            try (var results = new ResultsFollower(local.getClient(), submitted, directory)) {
+            try (var results = new ResultsFollower(local.getClient(), submitted, output)) {
                 RunStatus ended = RunWatcher.watchRun(local.getClient(), submitted, (status, progressBar) -> {
                     local.restartExitedProcesses();
                     results.handleStatus(status, progressBar);

@@ -1,7 +1,10 @@
 package io.tickgraph.cli.run;
 
+import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.engine.scenario.InputFileRecorder;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.protocol.state.ScenarioSource;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +25,15 @@ final class ScenarioOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
     private List<String> overrides = new ArrayList<>();
 
+    private final InputFileRecorder inputFiles = new InputFileRecorder();
+
     Scenario readScenario() {
-        return Scenario.readFile(scenarioFile, overrides);
+        return inputFiles.recordReads(() -> Scenario.readFile(scenarioFile, overrides));
+    }
+
+    /** Refuses an {@code outputDirectory} whose results include a file that {@link #readScenario} has read. */
+    void checkInputsKept(Path outputDirectory) throws IOException {
+        OutputDirectory.checkInputsKept(outputDirectory, OutputDirectory.Kind.RUN, inputFiles.listFiles());
     }
 
     ScenarioSource describeSource() {

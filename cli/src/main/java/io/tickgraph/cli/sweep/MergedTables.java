@@ -14,15 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /** Writes {@code sweep-NAME.csv} for each output table: the rows of all runs, after the columns that identify the run. */
 final class MergedTables {
-    private static final String FILE_PREFIX = "sweep-";
+    static final String FILE_PREFIX = "sweep-";
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
     private record Part(String keyFields, Path file, List<TableColumn> columns) {}
@@ -46,19 +44,10 @@ final class MergedTables {
         }
     }
 
-    /** Lists the files in {@code manifest}, and deletes those that only the manifest at {@code manifestPath} has. */
-    void writeTables(Path manifestPath, ManifestFile manifest) throws IOException {
+    /** Writes the files to {@code directory}, and lists them in {@code manifest}. */
+    void writeTables(Path directory, ManifestFile manifest) throws IOException {
         try (ProgressBar progressBar = ProgressBar.createForBytes("check tables")) {
             checkParts(observeBytes(progressBar));
-        }
-        Optional<ManifestFile> previous = ManifestFile.readFile(manifestPath);
-        for (String name : previous.map(ManifestFile::getFileNames).orElse(Set.of())) {
-            Path file = manifestPath.resolveSibling(name);
-            if (name.startsWith(FILE_PREFIX)
-                    && !partsByFileName.containsKey(name)
-                    && previous.orElseThrow().isIntact(file)) {
-                Files.delete(file);
-            }
         }
         List<String> names = List.copyOf(partsByFileName.keySet());
         List<WrittenFile> files;
@@ -66,8 +55,7 @@ final class MergedTables {
             LongConsumer listener = observeBytes(progressBar);
             files = ShardTasks.mapShards(names.size(), THREAD_COUNT, index -> {
                 String name = names.get(index);
-                return writeTable(
-                        manifestPath.resolveSibling(name), Objects.requireNonNull(partsByFileName.get(name)), listener);
+                return writeTable(directory.resolve(name), Objects.requireNonNull(partsByFileName.get(name)), listener);
             });
         }
         for (int index = 0; index < names.size(); index++) {

@@ -1,16 +1,19 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.results.BuildInfo;
-import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.RunFile;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -38,10 +41,18 @@ final class RunStore {
         return new RunTask(scenario, forkPoint, hash, directory.resolve(hash), source);
     }
 
-    /** A run whose {@code ticks.csv} was altered or deleted counts as missing. */
-    boolean isComplete(RunTask task) throws IOException {
-        Optional<ManifestFile> manifest = ManifestFile.readFile(task.directory().resolve(ManifestFile.FILE_NAME));
-        return manifest.isPresent() && manifest.get().isIntact(task.directory().resolve(TicksWriter.FILE_NAME));
+    /** A run counts as missing if any of its files was altered or deleted, or if they are those of another run. */
+    boolean isComplete(RunTask task, GraphManifest graph) throws IOException {
+        return ResultDirectory.hasCompleteResults(task.directory(), task.createProvenance(graph));
+    }
+
+    /** Deletes the results of an incomplete task that a new execution would refuse to replace, and no other file. */
+    void deleteRemnants(RunTask task, Set<String> tableFileNames) throws IOException {
+        for (String name : tableFileNames) {
+            Files.deleteIfExists(task.directory().resolve(name));
+        }
+        Files.deleteIfExists(task.directory().resolve(TicksWriter.FILE_NAME));
+        Files.deleteIfExists(task.directory().resolve(RunFile.FILE_NAME));
     }
 
     /** Makes the tasks with {@code hashes} incomplete, so that they are executed again. */
@@ -52,15 +63,26 @@ final class RunStore {
         }
     }
 
-    /** Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. */
+    /**
+     * Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. The id
+     * is bound to the directory's inode, so a renamed directory keeps it, and a copy has no claim to the original's runs.
+     */
     String readSweepId() throws IOException {
         Path path = directory.resolve(".sweep-id");
-        if (!Files.exists(path)) {
-            try (var file = new PendingFile(path)) {
-                Files.writeString(file.getPartialPath(), HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
-                file.commitFile();
-            }
+        String inode = Files.getAttribute(directory, "unix:ino").toString();
+        List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
+        if (lines.size() == 2 && lines.getLast().equals(inode)) {
+            return lines.getFirst();
         }
-        return Files.readString(path).strip();
+        if (!lines.isEmpty()) {
+            System.err.println(directory + " is a copy, or an earlier release created it."
+                    + " The runs that were submitted for it before stay on the cluster.");
+        }
+        String sweepId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+        try (var file = new PendingFile(path)) {
+            Files.write(file.getPartialPath(), List.of(sweepId, inode));
+            file.commitFile();
+        }
+        return sweepId;
     }
 }

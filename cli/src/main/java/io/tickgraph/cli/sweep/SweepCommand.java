@@ -6,6 +6,9 @@ import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.run.ClusterOptions;
 import io.tickgraph.cli.run.LabelOptions;
 import io.tickgraph.cli.run.StoredGraphCommands;
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.engine.scenario.InputFileRecorder;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphDirectory;
@@ -72,7 +75,8 @@ public final class SweepCommand implements Callable<Integer> {
             throw new InvalidInputException("--delete-runs requires a cluster");
         }
         labels.parseLabels(); // Refuses invalid labels before any upload.
-        Sweep sweep = SweepFile.readSweep(sweepFile);
+        var inputFiles = new InputFileRecorder();
+        Sweep sweep = inputFiles.recordReads(() -> SweepFile.readSweep(sweepFile));
         GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
         SweepModels models = SweepModels.validateSweep(sweep, graph);
         Path runsDirectory = Files.createDirectories(outputDirectory.resolve(RunStore.DIRECTORY_NAME));
@@ -81,26 +85,37 @@ public final class SweepCommand implements Callable<Integer> {
             if (lockFile.tryLock() == null) {
                 throw new InvalidInputException("Another sweep is writing to " + outputDirectory);
             }
-            var store = new RunStore(runsDirectory, graph.contentHash());
-            var progressBar = ProgressBar.createForRuns("run");
-            if (cluster.isSpecified()) {
-                executeOnCluster(sweep, models, store, progressBar);
-            } else {
-                try (var backend = new LocalBackend(
-                        graphDirectory,
-                        getScratchDirectory(),
-                        models,
-                        labels.parseLabels(),
-                        sweep.countRuns(),
-                        parallelRunCount)) {
-                    executeSweep(sweep, models, store, backend, progressBar);
+            try (var output = OutputDirectory.lockDirectory(outputDirectory, OutputDirectory.Kind.SWEEP)) {
+                OutputDirectory.checkInputsKept(outputDirectory, OutputDirectory.Kind.SWEEP, inputFiles.listFiles());
+                var directory = new SweepDirectory(output, models);
+                var store = new RunStore(runsDirectory, graph.contentHash());
+                var progressBar = ProgressBar.createForRuns("run");
+                if (cluster.isSpecified()) {
+                    executeOnCluster(sweep, models, store, directory, progressBar);
+                } else {
+                    executeLocally(sweep, models, store, directory, progressBar);
                 }
             }
         }
         return ExitCode.OK;
     }
 
-    private void executeOnCluster(Sweep sweep, SweepModels models, RunStore store, ProgressBar progressBar)
+    private void executeLocally(
+            Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
+            throws IOException {
+        try (var backend = new LocalBackend(
+                graphDirectory,
+                getScratchDirectory(),
+                models,
+                labels.parseLabels(),
+                sweep.countRuns(),
+                parallelRunCount)) {
+            executeSweep(sweep, models, store, directory, backend, progressBar);
+        }
+    }
+
+    private void executeOnCluster(
+            Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
             throws IOException {
         try (var client = cluster.openClient()) {
             String graphId = uploadGraph(client, models, sweep.countRuns());
@@ -112,7 +127,7 @@ public final class SweepCommand implements Callable<Integer> {
                     labels.parseLabels(),
                     progressBar::printMessage,
                     parallelRunCount);
-            executeSweep(sweep, models, store, backend, progressBar);
+            executeSweep(sweep, models, store, directory, backend, progressBar);
             if (deletesRuns) {
                 backend.deleteRuns();
                 if (!graphId.equals(models.getGraph().graphId())) {
@@ -140,7 +155,12 @@ public final class SweepCommand implements Callable<Integer> {
     }
 
     private void executeSweep(
-            Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar)
+            Sweep sweep,
+            SweepModels models,
+            RunStore store,
+            SweepDirectory directory,
+            RunBackend backend,
+            ProgressBar progressBar)
             throws IOException {
         String sweepName = String.valueOf(sweepFile.getFileName()).replaceFirst("\\.toml$", "");
         var scheduler = new SweepScheduler(sweepName, sweep, models, store, backend, progressBar);
@@ -150,15 +170,17 @@ public final class SweepCommand implements Callable<Integer> {
         if (!suspectRuns.isEmpty()) {
             throw new IOException(suspectRuns.iterator().next() + " Repeat the command to execute it again.");
         }
-        var tables = new SweepTables(sweep, models, outputDirectory);
-        List<GroupSummary> summaries = tables.writeTables(runs);
+        var tables = new SweepTables(sweep, models, directory.getStagingDirectory());
+        var manifest = ManifestFile.createForGraph(models.getGraph().contentHash());
+        List<GroupSummary> summaries = tables.writeTables(runs, manifest);
         tables.writeRunIds(deletesRuns ? Map.of() : backend.findRunIds());
         new SweepReport(sweep, models)
                 .writeReport(
-                        outputDirectory.resolve("report.html"),
+                        directory.getStagingDirectory().resolve(SweepDirectory.REPORT_FILE_NAME),
                         String.valueOf(sweepFile.getFileName()),
                         models.getGraph(),
                         summaries);
+        directory.commitFiles(manifest);
         System.err.println("Executed " + scheduler.getExecutedCount() + " runs and reused " + scheduler.getReusedCount()
                 + ". Wrote sweep.csv, runs.csv, summary.csv and report.html to " + outputDirectory);
     }

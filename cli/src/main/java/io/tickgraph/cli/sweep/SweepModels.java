@@ -7,7 +7,10 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TickCalendar;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +92,14 @@ final class SweepModels {
 
     Collection<ModelDefinition> getModels() {
         return modelsByScenarioJson.values();
+    }
+
+    /** Returns the names that the output tables of any run have, in any format. */
+    Set<String> listTableFileNames() {
+        var allFiles = ResultSelection.selectAll(List.of(OutputFormat.values()));
+        return getModels().stream()
+                .flatMap(model -> OutputTables.listFileNames(List.of(model), allFiles).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the counters of a variant. Those of a fork include, and are ordered by, the events of its parent. */

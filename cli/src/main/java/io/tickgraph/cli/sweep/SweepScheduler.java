@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,7 @@ final class SweepScheduler {
     private final RunBackend backend;
     private final ProgressBar progressBar;
     private final int runCount;
+    private final Set<String> tableFileNames;
     private final Map<String, CompletableFuture<Boolean>> executionsByHash = new ConcurrentHashMap<>();
     private final AtomicInteger executedCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -51,6 +53,7 @@ final class SweepScheduler {
         this.backend = backend;
         this.progressBar = progressBar;
         runCount = sweep.countRuns();
+        tableFileNames = models.listTableFileNames();
     }
 
     /** Returns the runs, indexed by group, variant and replicate. */
@@ -187,7 +190,8 @@ final class SweepScheduler {
             return;
         }
         try {
-            if (!store.isComplete(task)) {
+            if (!store.isComplete(task, models.getGraph())) {
+                store.deleteRemnants(task, tableFileNames);
                 backend.executeRun(task);
                 executedCount.incrementAndGet();
             }

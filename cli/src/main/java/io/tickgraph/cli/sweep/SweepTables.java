@@ -10,7 +10,6 @@ import io.tickgraph.engine.scenario.Sweep;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,11 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and their manifest in one pass over the runs' results. */
+/** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and the merged tables in one pass over the runs' results. */
 final class SweepTables {
     private static final Statistics.MeanEstimate NO_DIFFERENCE =
             new Statistics.MeanEstimate(Double.NaN, Double.NaN, Double.NaN);
-    private static final String MANIFEST_FILE_NAME = "sweep.json";
     private static final int FRACTION_DIGITS = 4;
 
     private final Sweep sweep;
@@ -44,8 +42,8 @@ final class SweepTables {
                 sweep, models.getReportCounterNames().size());
     }
 
-    /** {@code runs} is indexed by group, variant and replicate. */
-    List<GroupSummary> writeTables(List<List<List<SweepRun>>> runs) throws IOException {
+    /** Lists the files in {@code manifest}. {@code runs} is indexed by group, variant and replicate. */
+    List<GroupSummary> writeTables(List<List<List<SweepRun>>> runs, ManifestFile manifest) throws IOException {
         var summaries = new ArrayList<GroupSummary>();
         List<TableColumn> tickColumns = SweepColumns.listTickColumns(sweep, models);
         List<TableColumn> runColumns = SweepColumns.listRunColumns(sweep);
@@ -62,15 +60,13 @@ final class SweepTables {
                             writeGroup(sweep.groups().get(index), runs.get(index), ticksCsv, runsCsv, summaryCsv));
                 }
             }
-            var manifest = ManifestFile.createForGraph(models.getGraph().contentHash());
             manifest.addFile("sweep.csv", ticksFile.getPartialPath(), tickColumns);
             manifest.addFile("runs.csv", runsFile.getPartialPath(), runColumns);
             manifest.addFile("summary.csv", summaryFile.getPartialPath(), summaryColumns);
-            mergedTables.writeTables(outputDirectory.resolve(MANIFEST_FILE_NAME), manifest);
+            mergedTables.writeTables(outputDirectory, manifest);
             ticksFile.commitFile();
             runsFile.commitFile();
             summaryFile.commitFile();
-            manifest.writeFile(outputDirectory.resolve(MANIFEST_FILE_NAME));
         }
         return summaries;
     }
@@ -155,12 +151,10 @@ final class SweepTables {
 
     /** Writes {@code cluster-runs.csv}, which is apart from the other tables because those are equal on any backend. */
     void writeRunIds(Map<String, Long> runIdsByHash) throws IOException {
-        Path path = outputDirectory.resolve("cluster-runs.csv");
-        Files.deleteIfExists(path);
         if (runIdsByHash.isEmpty()) {
             return;
         }
-        try (var file = new PendingFile(path)) {
+        try (var file = new PendingFile(outputDirectory.resolve(SweepDirectory.RUN_IDS_FILE_NAME))) {
             try (var csv = new CsvWriter(file.getPartialPath(), List.of("directory", "run_id"))) {
                 for (var entry : new TreeMap<>(runIdsByHash).entrySet()) {
                     csv.writeEncoded(RunStore.DIRECTORY_NAME + "/" + entry.getKey());

@@ -3,9 +3,12 @@ package io.tickgraph.cli.graph;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.cli.run.CommandRunner;
+import io.tickgraph.engine.results.LockFile;
+import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.graph.GraphDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +55,17 @@ class GraphExportCommandTest {
         assertEquals("source,target\n1,2\n1,2\n2,2\n", Files.readString(directory.resolve("tables/edges.csv")));
         assertEquals("id\n1\n2\n", Files.readString(directory.resolve("tables/people.csv")));
         cli.assertFailure(2, "edges.csv already exists", "graph export graph --output .");
+    }
+
+    @Test
+    void refusesFilesThatAnotherCommandIsWriting() throws Exception {
+        var cli = new CommandRunner(directory);
+        cli.assertSuccess("graph generate --people 100 --output graph");
+        try (var _ = LockFile.lockOutputFile(directory.resolve("tables/edges.csv"))) {
+            cli.assertFailure(2, "Another tickgraph command is writing", "graph export graph --output tables");
+        }
+        cli.assertSuccess("graph export graph --output tables");
+        assertEquals(List.of("edges.csv", "people.csv"), ResultDirectory.listFileNames(directory.resolve("tables")));
     }
 
     private void assertRoundTrip(String creationCommand, String format) throws Exception {

@@ -10,6 +10,7 @@ import io.tickgraph.api.ResultSchema;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.SizeEstimate;
+import io.tickgraph.engine.results.LockFile;
 import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
@@ -114,6 +115,16 @@ class ClusterCommandsTest {
         cli.assertFailure(2, "only ticks 0..40", command + " --from 41");
         cli.assertFailure(2, "before the first selected tick 5", command + " --from 5 --to 4");
         cli.assertFailure(2, "requires model.start_date", command + " --from 2020-03-16");
+    }
+
+    @Test
+    void refusesToExportToFileThatAnotherCommandIsWriting() throws Exception {
+        try (var _ = LockFile.lockOutputFile(directory.resolve("locked.csv"))) {
+            cli.assertFailure(
+                    2,
+                    "Another tickgraph command is writing locked.csv",
+                    "export " + completedRun + " --tick 40 --output locked.csv" + CLUSTER);
+        }
     }
 
     @Test

@@ -10,8 +10,10 @@ import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +79,40 @@ class LocalRunTest {
         cli.assertFailure(2, "tickgraph status", "stats");
         cli.assertFailure(2, "TICKGRAPH_CLUSTER", "status");
         assertTrue(Files.notExists(directory.resolve("actual")));
+    }
+
+    @Test
+    void refusesLockedOutputBeforeStartingCluster() throws Exception {
+        Path lockPath = Files.createDirectories(directory.resolve("actual/tickgraph-scratch-results"))
+                .resolve(".lock");
+        try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockFile.lock()) {
+            cli.assertFailure(2, "Another tickgraph command is writing", RUN + " --set ticks=1");
+            assertEquals(List.of("tickgraph-scratch-results"), listOutputNames());
+        }
+    }
+
+    @Test
+    void refusesToReplaceResultThatIsAnInput() throws Exception {
+        Files.writeString(directory.resolve("sir.toml"), """
+                ticks = 2
+                [model]
+                name = "epidemic"
+                states = ["S", "I"]
+                transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.1 }]
+                seeds = [{ state = "I", count = 5 }]
+                outputs = { transitions = true }
+                """);
+        String arguments = " sir.toml --graph graph --output actual";
+        cli.assertSuccess("reference" + arguments);
+        Path input = Files.writeString(directory.resolve("actual/rt.csv"), "tick,factor\n0,0.5\n");
+        for (String command : List.of("reference", "run")) {
+            cli.assertFailure(
+                    2,
+                    "rt.csv is an input of this command",
+                    command + arguments + " --set model.schedules=[{series_file='actual/rt.csv'}]");
+        }
+        assertEquals("tick,factor\n0,0.5\n", Files.readString(input));
     }
 
     private List<String> listOutputNames() throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -220,6 +221,46 @@ class SweepCommandTest {
                             .map(RunStatus::state)
                             .toList()
                             .toString());
+        }
+    }
+
+    @Test
+    void keepsUsersFilesInTheOutputDirectory() throws Exception {
+        Path samples = Files.writeString(directory.resolve("sweep.csv"), "model.seeds.0.count\n10\n");
+        writeSweep("samples = 'sweep.csv'");
+        runner.assertFailure(2, "that no sweep.json lists: sweep.csv.", COMMAND + ".");
+        assertEquals("model.seeds.0.count\n10\n", Files.readString(samples));
+    }
+
+    @Test
+    void keepsAllTablesIfWritingOneFails() throws Exception {
+        writeSweep("set = { ticks = 2, 'model.outputs.transitions' = true }");
+        runner.assertSuccess(COMMAND + "study");
+        PathUtils.copyDirectory(directory.resolve("study"), directory.resolve("previous"));
+        // This table is merged after the others, and its name exceeds the file system's limit only with the prefix.
+        writeSweep("set = { ticks = 3, 'model.outputs.transitions' = true, 'model.outputs.counts' = [{ name = '"
+                + "z".repeat(240) + "', counters = 'I' }] }");
+        runner.assertFailure(1, "sweep-zzz", COMMAND + "study");
+        runner.assertSameFiles("previous", "study", SWEEP_FILES);
+        runner.assertSameFiles("previous", "study", "sweep-rt.csv", "sweep-transitions.csv", "sweep.json");
+    }
+
+    @Test
+    void executesRunsWithDamagedOrForeignResultsAgain() throws Exception {
+        writeSweep("replicates = 4\nset = { output_formats = ['parquet'], 'model.outputs.transitions' = true }");
+        runner.assertSuccess(COMMAND + "study");
+        PathUtils.copyDirectory(directory.resolve("study"), directory.resolve("previous"));
+        List<String> runs =
+                readRows("study/runs.csv").stream().map(row -> row[4]).toList();
+        Path study = directory.resolve("study");
+        Files.writeString(study.resolve(runs.get(0), "transitions.parquet"), "damaged");
+        Files.delete(study.resolve(runs.get(1), "manifest.json"));
+        PathUtils.deleteDirectory(study.resolve(runs.get(2)));
+        PathUtils.copyDirectory(study.resolve(runs.get(3)), study.resolve(runs.get(2)));
+
+        assertSweepReports("Executed 3 runs and reused 1", "study");
+        for (String run : runs) {
+            runner.assertSameFiles("previous/" + run, "study/" + run, "manifest.json", "transitions.parquet");
         }
     }
 

@@ -2,97 +2,140 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.Scenario;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.apache.commons.io.file.PathUtils;
 
 /**
- * Replaces the results in an output directory as a set, so that it never holds the files of two runs. New files are
- * staged in a subdirectory, and the previous results stay unchanged until {@link #commitResults}.
+ * Replaces the results in an {@link OutputDirectory} as a set, so that it never holds the files of two runs. The
+ * previous results stay unchanged until {@link #commitResults}.
  */
 public final class ResultDirectory implements AutoCloseable {
-    private static final String STAGING_DIRECTORY_NAME = "tickgraph-scratch-results";
-    private static final String LOCK_FILE_NAME = ".lock";
     private static final int JAR_NAME_HASH_LENGTH = 16;
 
+    private final OutputDirectory output;
     private final Path directory;
     private final Path stagingDirectory;
-    private final FileChannel lockFile;
+    private final Closeable release;
     private final Provenance provenance;
     private final RunDetails details;
+    private final Set<String> newFileNames;
     private final ManifestFile manifest;
 
-    private ResultDirectory(Path directory, FileChannel lockFile, Provenance provenance, RunDetails details)
+    private ResultDirectory(
+            OutputDirectory output,
+            Closeable release,
+            Provenance provenance,
+            RunDetails details,
+            Set<String> newFileNames)
             throws IOException {
-        this.directory = directory;
-        this.lockFile = lockFile;
+        checkReplaceable(output, provenance, newFileNames);
+        this.output = output;
+        this.release = release;
         this.provenance = provenance;
         this.details = details;
+        this.newFileNames = newFileNames;
         manifest = ManifestFile.createForRun(provenance);
-        stagingDirectory = directory.resolve(STAGING_DIRECTORY_NAME);
+        directory = output.getPath();
+        stagingDirectory = output.getStagingDirectory();
     }
 
-    /** Creates and locks {@code directory} after {@link #checkReplaceable}. */
+    /** Creates {@code directory}, locks it until {@link #close}, and calls {@link #checkReplaceable}. */
     public static ResultDirectory open(
             Path directory, Provenance provenance, RunDetails details, Set<String> newFileNames) throws IOException {
-        checkReplaceable(directory, provenance, newFileNames);
-        Path stagingDirectory =
-                Files.createDirectories(Files.createDirectories(directory).resolve(STAGING_DIRECTORY_NAME));
-        FileChannel lockFile = FileChannel.open(
-                stagingDirectory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var output = OutputDirectory.lockDirectory(directory, OutputDirectory.Kind.RUN);
         try {
-            if (!tryLock(lockFile)) {
-                throw new InvalidInputException("Another tickgraph command is writing results to " + directory
-                        + ". Wait for it, or choose another output directory.");
-            }
-            var results = new ResultDirectory(directory, lockFile, provenance, details);
-            results.recoverFromInterruption();
-            return results;
+            return new ResultDirectory(output, output::close, provenance, details, newFileNames);
         } catch (IOException | RuntimeException exception) {
-            lockFile.close();
+            output.close();
             throw exception;
         }
     }
 
-    /**
-     * Refuses a directory in which results of other inputs would remain: those that its manifest does not list, and
-     * that are not among {@code newFileNames}. They may be the user's own files, so they are not deleted.
-     */
-    public static void checkReplaceable(Path directory, Provenance provenance, Set<String> newFileNames)
+    /** Like {@link #open(Path, Provenance, RunDetails, Set)}, but {@code output} stays locked after {@link #close}. */
+    public static ResultDirectory open(
+            OutputDirectory output, Provenance provenance, RunDetails details, Set<String> newFileNames)
             throws IOException {
-        Optional<ManifestFile> previous = ManifestFile.readFile(directory.resolve(ManifestFile.FILE_NAME));
+        output.resetStagingDirectory();
+        return new ResultDirectory(output, output::discardStagedFiles, provenance, details, newFileNames);
+    }
+
+    /**
+     * Refuses a directory in which {@code newFileNames} would replace a file that is not a result, or in which results
+     * of other or unknown inputs would remain. Those may be the user's own files, so they are not deleted.
+     */
+    public static void checkReplaceable(OutputDirectory output, Provenance provenance, Set<String> newFileNames)
+            throws IOException {
+        Path directory = output.getPath();
+        Optional<ManifestFile> previous = output.readPublishedManifest();
         RunFile.checkReplaceable(directory);
-        if (previous.isEmpty() || previous.get().hasSameInputs(ManifestFile.createForRun(provenance))) {
+        checkFilesOwned(output, newFileNames);
+        if (previous.isPresent() && previous.get().hasSameInputs(ManifestFile.createForRun(provenance))) {
             return;
         }
+        boolean hasUnlistedTables = previous.isPresent() && !previous.get().hasFileList();
         var remainingNames = new ArrayList<String>();
         for (String name : listFileNames(directory)) {
             boolean isReplaced = newFileNames.contains(name) || name.equals(TicksWriter.FILE_NAME);
             if (!isReplaced
                     && (StateFile.parseTick(name).isPresent()
-                            || (!previous.get().hasFileList() && mayBeOutputTable(directory.resolve(name))))) {
+                            || (hasUnlistedTables && mayBeOutputTable(directory.resolve(name))))) {
                 remainingNames.add(name);
             }
         }
         if (!remainingNames.isEmpty()) {
-            throw new InvalidInputException(directory
-                    + " holds results of another run that this run would not replace: "
+            throw new InvalidInputException(directory + " holds results of "
+                    + (previous.isPresent() ? "another" : "an unknown") + " run that this run would not replace: "
                     + String.join(", ", remainingNames) + ". Move or delete them, or choose another output directory.");
         }
+    }
+
+    /** Returns whether {@code directory} has the unaltered results of all ticks of {@code provenance}. */
+    public static boolean hasCompleteResults(Path directory, Provenance provenance) throws IOException {
+        ManifestFile manifest =
+                ManifestFile.readFile(directory.resolve(ManifestFile.FILE_NAME)).orElse(null);
+        int finalTick = provenance.scenario().getFinalTick();
+        if (manifest == null
+                || RunFile.findAlteration(directory, true).isPresent()
+                || !manifest.hasSameInputs(ManifestFile.createForRun(provenance))
+                || manifest.parseFirstTick(finalTick) != 0
+                || manifest.parseFinalTick(finalTick) != finalTick) {
+            return false;
+        }
+        for (String name : manifest.getFileNames()) {
+            if (!manifest.isIntact(directory.resolve(name))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A manifest lists no state file, and that of release 0.1.0 no file at all. */
+    private static void checkFilesOwned(OutputDirectory output, Set<String> newFileNames) throws IOException {
+        Optional<ManifestFile> previous = output.readPublishedManifest();
+        var names = new HashSet<>(newFileNames);
+        names.add(TicksWriter.FILE_NAME);
+        if (previous.isPresent()) {
+            for (String name : Set.copyOf(names)) {
+                if (StateFile.parseTick(name).isPresent()
+                        || (!previous.get().hasFileList()
+                                && mayBeOutputTable(output.getPath().resolve(name)))) {
+                    names.remove(name);
+                }
+            }
+        }
+        output.checkFilesOwned(names);
     }
 
     /** Returns the name of the scenario's jar in a result directory; empty for a built-in model. */
@@ -120,17 +163,14 @@ public final class ResultDirectory implements AutoCloseable {
         stageModelJars();
         keepTablesOfSameRun();
         RunFile.writeFile(stagingDirectory, details, provenance.graph().graphId(), manifest.computeFileHash());
-        manifest.writeFile(stagingDirectory.resolve(ManifestFile.FILE_NAME));
-        publishStagedFiles(manifest);
+        checkFilesOwned(output, newFileNames); // A user may have created one during the run.
+        output.commitFiles(manifest);
     }
 
     /** Deletes the staged files, unless they are complete and only their publication failed. */
     @Override
     public void close() throws IOException {
-        lockFile.close(); // NFS cannot remove the directory of an open file.
-        if (!Files.exists(stagingDirectory.resolve(ManifestFile.FILE_NAME))) {
-            PathUtils.deleteDirectory(stagingDirectory);
-        }
+        release.close();
     }
 
     private void stageModelJars() throws IOException {
@@ -149,7 +189,7 @@ public final class ResultDirectory implements AutoCloseable {
 
     /** The tables of a run may be downloaded one at a time. */
     private void keepTablesOfSameRun() throws IOException {
-        Optional<ManifestFile> previous = readPublishedManifest().filter(manifest::hasSameTicks);
+        Optional<ManifestFile> previous = output.readPublishedManifest().filter(manifest::hasSameTicks);
         if (previous.isPresent()) {
             Set<String> stagedNames = manifest.getFileNames();
             for (String name : listFileNames(directory)) {
@@ -157,56 +197,6 @@ public final class ResultDirectory implements AutoCloseable {
                     manifest.copyEntry(name, previous.get());
                 }
             }
-        }
-    }
-
-    /** A staged manifest marks a complete set of files, whose publication may have begun. */
-    private void recoverFromInterruption() throws IOException {
-        Optional<ManifestFile> staged = ManifestFile.readFile(stagingDirectory.resolve(ManifestFile.FILE_NAME));
-        if (staged.isPresent()) {
-            publishStagedFiles(staged.get());
-        }
-        for (String name : listFileNames(stagingDirectory)) {
-            if (!name.equals(LOCK_FILE_NAME)) {
-                PathUtils.delete(stagingDirectory.resolve(name));
-            }
-        }
-    }
-
-    /** Can be repeated after an interruption at any step. */
-    private void publishStagedFiles(ManifestFile stagedManifest) throws IOException {
-        Set<String> previousNames =
-                readPublishedManifest().map(ManifestFile::getFileNames).orElse(Set.of());
-        Set<String> newNames = stagedManifest.getFileNames();
-        for (String name : listFileNames(directory)) {
-            if (previousNames.contains(name) && !newNames.contains(name)) {
-                Files.delete(directory.resolve(name));
-            }
-        }
-        Files.deleteIfExists(directory.resolve(ManifestFile.FILE_NAME));
-        for (String name : listFileNames(stagingDirectory)) {
-            if (isTableFileName(name) || newNames.contains(name) || name.equals(RunFile.FILE_NAME)) {
-                publishFile(name);
-            }
-        }
-        PendingFile.syncDirectory(directory);
-        publishFile(ManifestFile.FILE_NAME);
-        PendingFile.syncDirectory(directory);
-    }
-
-    private void publishFile(String name) throws IOException {
-        Files.move(stagingDirectory.resolve(name), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private Optional<ManifestFile> readPublishedManifest() throws IOException {
-        return ManifestFile.readFile(directory.resolve(ManifestFile.FILE_NAME));
-    }
-
-    private static boolean tryLock(FileChannel file) throws IOException {
-        try {
-            return file.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
         }
     }
 

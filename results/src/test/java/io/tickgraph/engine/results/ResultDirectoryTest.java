@@ -86,6 +86,21 @@ class ResultDirectoryTest {
     }
 
     @Test
+    void refusesToLeaveTheStateOfAnUnknownRun() throws IOException {
+        Files.createFile(directory.resolve("state-3.csv"));
+        assertRefused("would not replace: state-3.csv.", parent);
+    }
+
+    @Test
+    void refusesToReplaceFilesThatNoManifestLists() throws IOException {
+        Files.writeString(directory.resolve("rt.csv"), "tick,factor\n");
+        assertRefused("that no manifest.json lists: rt.csv.", parent, "rt.csv");
+        writeResults(parent, 0, "a.csv");
+        assertRefused("that no manifest.json lists: rt.csv.", parent, "a.csv", "rt.csv");
+        assertEquals("tick,factor\n", Files.readString(directory.resolve("rt.csv")));
+    }
+
+    @Test
     void refusesToLeaveTablesOfAManifestWithoutFileList() throws IOException {
         Files.writeString(directory.resolve("manifest.json"), "{\"version\": \"0.1.0\", \"graph_hash\": \"00\"}");
         for (String name : List.of("ticks.csv", "a.csv", "b.csv", "b.parquet")) {

@@ -35,6 +35,7 @@ final class ScenarioFiles {
     }
 
     static byte[] readBytes(Path file, int maxSizeBytes) {
+        InputFileRecorder.recordFile(file);
         try (InputStream input = Files.newInputStream(file)) {
             byte[] content = input.readNBytes(maxSizeBytes + 1);
             if (content.length > maxSizeBytes) {
