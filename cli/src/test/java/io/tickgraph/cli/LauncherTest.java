@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests {@code bin/tickgraph} with scripts in place of Java and Maven. */
 @Timeout(60)
@@ -28,7 +31,7 @@ class LauncherTest {
     @BeforeEach
     void createCheckout() throws IOException {
         checkout = directory.resolve("a checkout");
-        for (String script : List.of("bin/tickgraph", "bin/find-jdk.sh")) {
+        for (String script : List.of("bin/tickgraph", "bin/find-jdk.sh", "bin/startup-cache.sh")) {
             writeFile(checkout.resolve(script), Files.readString(Path.of("..", script)));
         }
         for (String source : List.of("pom.xml", "cli/pom.xml", "cli/src/main/Main.java")) {
@@ -78,17 +81,29 @@ class LauncherTest {
         assertEquals(1, process.waitFor());
     }
 
-    @Test
-    void usesStartupCacheOnlyIfNewerThanJar() throws Exception {
-        writeFile(checkout.resolve("tickgraph.jar"), "jar");
-        writeFile(checkout.resolve("worker.aot"), "cache");
+    @ParameterizedTest
+    @ValueSource(strings = {"tickgraph.jar", "lib/models.jar", "worker.aot", "worker.aot.cksum", "../jdk/release"})
+    void usesStartupCacheOnlyWithUnchangedFiles(String changedName) throws Exception {
+        for (String name : List.of("tickgraph.jar", "lib/models.jar", "worker.aot")) {
+            writeFile(checkout.resolve(name), "original");
+        }
+        var creation = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        "source bin/startup-cache.sh;"
+                                + " format_cache_checksums worker.aot \"$(compute_build_checksum .)\" >worker.aot.cksum")
+                .directory(checkout.toFile());
+        creation.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+        assertEquals(0, creation.start().waitFor());
         String option = "-XX:AOTCache=" + checkout.toRealPath().resolve("worker.aot");
-
         Files.setLastModifiedTime(checkout.resolve("tickgraph.jar"), FileTime.fromMillis(10_000));
         assertTrue(listJavaArguments("worker").contains(option));
         assertFalse(listJavaArguments("coordinator").contains(option));
 
-        Files.setLastModifiedTime(checkout.resolve("worker.aot"), FileTime.fromMillis(0));
+        Path changed = checkout.resolve(changedName);
+        FileTime modificationTime = Files.getLastModifiedTime(changed);
+        Files.writeString(changed, "changed", StandardOpenOption.APPEND);
+        Files.setLastModifiedTime(changed, modificationTime);
         assertFalse(listJavaArguments("worker").contains(option));
     }
 

@@ -65,7 +65,7 @@ class CompatibilityTest extends SystemTestBase {
             assertSameTables(run.getResultDirectory(fixture), results);
             if (run.kind() == StoredRun.Kind.COMPLETED) {
                 cluster.runCommand("verify", run.id(), "--graph", fixture.resolve(run.graph()));
-                cli.runCommand("verify", results, "--graph", fixture.resolve(run.graph()));
+                cli.runCommand("verify", results, "--graph", fixture.resolve(run.graph()), "--execute-jar");
             }
         }
         List<RunStatus> runs = cluster.getClient().listRuns();

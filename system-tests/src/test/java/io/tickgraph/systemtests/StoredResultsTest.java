@@ -57,7 +57,7 @@ class StoredResultsTest extends SystemTestBase {
     }
 
     private Cli.Result verifyResults(Path results, int expectedStatus) throws Exception {
-        return cli.startCommand("verify", results, "--graph", results.resolveSibling("graph"))
+        return cli.startCommand("verify", results, "--graph", results.resolveSibling("graph"), "--execute-jar")
                 .waitForExit(expectedStatus);
     }
 }

@@ -72,7 +72,7 @@ public final class ClusterClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final FailoverSession session;
     private final BlobTransfers blobs;
-    private volatile @Nullable GraphManifest cachedManifest;
+    private @Nullable GraphManifest cachedManifest;
 
     @FunctionalInterface
     private interface Upload<T> {
@@ -140,7 +140,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Like {@link #getGraphManifest}, for a graph that is known to exist. A graph id determines its manifest. */
-    GraphManifest getCachedManifest(String graphId) throws IOException {
+    synchronized GraphManifest getCachedManifest(String graphId) throws IOException {
         GraphManifest manifest = cachedManifest;
         if (manifest == null || !manifest.graphId().equals(graphId)) {
             manifest = getGraphManifest(graphId);
@@ -242,6 +242,11 @@ public final class ClusterClient implements AutoCloseable {
 
     RunInputs getInputs(long runId) throws IOException {
         return getJson(getRunPath(runId, "/inputs"), RunInputs.class);
+    }
+
+    /** Returns the encoded schema of {@code tick}. If the run has none, the coordinator executes its jar. */
+    byte[] getResultSchema(long runId, int tick) throws IOException {
+        return sendRequest("GET", getRunPath(runId, "/result-schema?tick=" + tick));
     }
 
     /** Returns the committed ticks in {@code fromTick..toTick} inclusive. */

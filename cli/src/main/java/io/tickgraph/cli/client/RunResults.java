@@ -72,6 +72,11 @@ public final class RunResults {
     public record Target(int lastTick, boolean isFinal) {}
 
     public RunResults(ClusterClient client, long runId) throws IOException {
+        this(client, runId, false);
+    }
+
+    /** With {@code executesJar}, this process executes the jar of a run that has no stored result schema. */
+    public RunResults(ClusterClient client, long runId, boolean executesJar) throws IOException {
         this.client = client;
         this.runId = runId;
         RunInputs inputs = client.getInputs(runId);
@@ -79,12 +84,27 @@ public final class RunResults {
         for (RunInputs.Segment segment : inputs.segments()) {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
             segmentsByFirstTick.put(segment.firstTick(), segment);
-            schemasByFirstTick.put(
-                    segment.firstTick(),
-                    segment.resultSchema().length > 0
-                            ? StoredSchema.decodeSchema(segment.resultSchema(), graph)
-                            : ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment)));
+            schemasByFirstTick.put(segment.firstTick(), readSchema(segment, scenario, executesJar));
             scenariosByFirstTick.put(segment.firstTick(), scenario);
+        }
+    }
+
+    private ResultSchema readSchema(RunInputs.Segment segment, Scenario scenario, boolean executesJar)
+            throws IOException {
+        if (segment.resultSchema().length > 0) {
+            return StoredSchema.decodeSchema(segment.resultSchema(), graph);
+        }
+        if (executesJar || segment.modelJar() == null) {
+            return ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment));
+        }
+        try {
+            return StoredSchema.decodeSchema(client.getResultSchema(runId, segment.firstTick()), graph);
+        } catch (InvalidInputException exception) {
+            throw new InvalidInputException(
+                    "The columns of run " + runId + " follow from its jar, which the coordinator could not configure: "
+                            + exception.getMessage() + "\nWith --execute-jar, 'results' and 'export' execute the jar on"
+                            + " this machine, with your permissions.",
+                    exception);
         }
     }
 

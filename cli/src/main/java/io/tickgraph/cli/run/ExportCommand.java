@@ -32,6 +32,11 @@ public final class ExportCommand extends ExistingRunCommand {
     @Option(names = "--print-columns", description = "Print the names and types of the columns as JSON.")
     private boolean printsColumns;
 
+    @Option(
+            names = "--execute-jar",
+            description = "Execute the jar of a run of release 0.1.0 or 0.2.0 here, instead of on a coordinator.")
+    private boolean executesJar;
+
     @Override
     int executeCommand(ClusterClient client) throws IOException {
         int tick = parseTick(client, tickOrDate);
@@ -40,7 +45,7 @@ public final class ExportCommand extends ExistingRunCommand {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));
             ProgressListener writeListener = showAfterDownload(download, write);
-            List<TableColumn> columns = new RunResults(client, runId)
+            List<TableColumn> columns = new RunResults(client, runId, executesJar)
                     .exportState(tick, outputFile, download::setProgress, writeListener, snapshot -> {
                         if (snapshot.ready()) {
                             recomputation.close();

@@ -40,9 +40,14 @@ public final class ResultsCommand extends ExistingRunCommand {
     @Option(names = "--to", paramLabel = "TICK_OR_DATE", description = "Omit the rows after this tick or date.")
     private @Nullable String to;
 
+    @Option(
+            names = "--execute-jar",
+            description = "Execute the jar of a run of release 0.1.0 or 0.2.0 here, instead of on a coordinator.")
+    private boolean executesJar;
+
     @Override
     int executeCommand(ClusterClient client) throws IOException {
-        RunResults results = new RunResults(client, runId)
+        RunResults results = new RunResults(client, runId, executesJar)
                 .selectTable(tableName)
                 .selectFormat(format)
                 .selectTicks(from, to);

@@ -134,7 +134,7 @@ public final class RunCommand implements Callable<Integer> {
     }
 
     private int runLocally(Scenario scenario, GraphManifest graph, OutputDirectory output) throws IOException {
-        String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.formatInputs());
+        String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
         try (var local = TemporaryCluster.startCluster(
                 output.getPath().resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "verify",
         description = {
             "Compare a results directory, or the committed ticks of a run, with the reference engine.",
-            "A directory needs no cluster. Its model jar, if any, executes with your permissions."
+            "A directory needs no cluster. The model jar of a run executes with your permissions; that of a directory only with --execute-jar."
         })
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(
@@ -44,6 +44,12 @@ public final class VerifyCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description = "Holds the recomputed files of RESULTS_DIRECTORY. Default: ${DEFAULT-VALUE}.")
     private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(
+            names = "--execute-jar",
+            description =
+                    "Execute the model jar in RESULTS_DIRECTORY, with your permissions. Without it, only the hashes of a jar's results are checked.")
+    private boolean executesJar;
 
     @Mixin
     private ClusterOptions cluster;
@@ -66,6 +72,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     directory,
                     graphDirectory,
                     temporaryDirectory,
+                    executesJar,
                     progressBar::setProgress,
                     message -> progressBar.printMessage(TextTable.sanitizeText(message)));
         }
@@ -81,7 +88,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     /** Prints the result, and returns the exit status. */
     public static int verifyRun(ClusterClient client, long runId, Path graphDirectory) throws IOException {
-        var results = new RunResults(client, runId);
+        var results = new RunResults(client, runId, true);
         RunStatus status = client.getRun(runId);
         int lastTick = status.hasSuspectTicks() ? status.firstSuspectTick() - 1 : results.readCommittedTick();
         Optional<String> mismatch;

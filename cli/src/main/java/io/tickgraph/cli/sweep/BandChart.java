@@ -41,7 +41,7 @@ final class BandChart {
     private final double minValue;
     private final double maxValue;
 
-    /** {@code quantiles} has the values of {@link Statistics#PERCENTILES} for each plotted tick. */
+    /** {@code quantiles} has the values of {@link Statistics#PERCENTILES} for each plotted tick that the runs have. */
     record Series(String label, int colorIndex, List<double[]> quantiles) {}
 
     private BandChart(int[] ticks, List<Series> series) {
@@ -154,8 +154,9 @@ final class BandChart {
     }
 
     private void appendPoints(Series series, int quantileIndex, boolean isReversed) {
-        for (int index = 0; index < ticks.length; index++) {
-            int point = isReversed ? ticks.length - 1 - index : index;
+        int pointCount = series.quantiles().size();
+        for (int index = 0; index < pointCount; index++) {
+            int point = isReversed ? pointCount - 1 - index : index;
             svg.append(scaleTick(ticks[point]))
                     .append(',')
                     .append(scaleValue(series.quantiles().get(point)[quantileIndex]))

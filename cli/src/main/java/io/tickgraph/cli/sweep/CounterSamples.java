@@ -17,6 +17,7 @@ final class CounterSamples {
     private final double[] finalValues;
     private final double[] peaks;
     private final double[] peakTicks;
+    private final boolean[] isAlwaysZero;
 
     CounterSamples(boolean isGauge, int replicateCount, int[] plottedTicks) {
         this.isGauge = isGauge;
@@ -26,12 +27,15 @@ final class CounterSamples {
         finalValues = new double[replicateCount];
         peaks = new double[replicateCount];
         peakTicks = new double[replicateCount];
+        isAlwaysZero = new boolean[replicateCount];
+        Arrays.fill(isAlwaysZero, true);
     }
 
     /** The ticks of a replicate must arrive in ascending order from 0. */
     void addValue(int replicate, int tick, double value) {
         totals[replicate] += value;
         finalValues[replicate] = value;
+        isAlwaysZero[replicate] &= value == 0;
         if (tick == 0 || value > peaks[replicate]) {
             peaks[replicate] = value;
             peakTicks[replicate] = tick;
@@ -54,7 +58,7 @@ final class CounterSamples {
     }
 
     private List<double[]> computeDifferenceCurve(CounterSamples baseline) {
-        return IntStream.range(0, plottedTicks.length)
+        return IntStream.range(0, Math.min(plottedTicks.length, baseline.plottedTicks.length))
                 .mapToObj(point -> MathArrays.ebeSubtract(valuesByPoint[point], baseline.valuesByPoint[point]))
                 .map(Statistics::computeQuantiles)
                 .toList();
@@ -62,21 +66,31 @@ final class CounterSamples {
 
     private CounterSummary.OutcomeSummary summarizeOutcome(Outcome outcome, @Nullable CounterSamples baseline) {
         double[] sample = getSample(outcome);
+        double[] definedValues = removeUndefined(sample);
         return new CounterSummary.OutcomeSummary(
                 outcome,
-                Arrays.stream(sample).average().orElseThrow(),
-                Statistics.computeQuantiles(sample),
+                definedValues.length,
+                Arrays.stream(definedValues).average().orElse(Double.NaN),
+                Statistics.computeQuantiles(definedValues),
                 Optional.ofNullable(baseline)
-                        .map(other ->
-                                Statistics.estimateMean(MathArrays.ebeSubtract(sample, other.getSample(outcome)))));
+                        .map(other -> Statistics.estimateMean(
+                                removeUndefined(MathArrays.ebeSubtract(sample, other.getSample(outcome))))));
     }
 
+    private static double[] removeUndefined(double[] sample) {
+        return Arrays.stream(sample).filter(value -> !Double.isNaN(value)).toArray();
+    }
+
+    /** Returns NaN for a replicate that does not have the outcome. */
     private double[] getSample(Outcome outcome) {
         return switch (outcome) {
             case TOTAL -> totals;
             case FINAL -> finalValues;
             case PEAK -> peaks;
-            case PEAK_TICK -> peakTicks;
+            case PEAK_TICK ->
+                IntStream.range(0, peakTicks.length)
+                        .mapToDouble(replicate -> isAlwaysZero[replicate] ? Double.NaN : peakTicks[replicate])
+                        .toArray();
         };
     }
 }

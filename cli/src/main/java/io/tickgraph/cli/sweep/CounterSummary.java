@@ -10,7 +10,15 @@ import java.util.Optional;
  * @param differenceCurve the same for the paired differences from the baseline; empty for the baseline
  */
 record CounterSummary(List<OutcomeSummary> outcomes, List<double[]> curve, List<double[]> differenceCurve) {
-    /** {@code difference} is the mean of this variant's outcome minus the baseline's with the same seed. */
+    /**
+     * The statistics of the {@code replicateCount} replicates that have the outcome; NaN if there is none.
+     *
+     * @param difference the mean of this variant's outcome minus the baseline's with the same seed, where both have it
+     */
     record OutcomeSummary(
-            Outcome outcome, double mean, double[] quantiles, Optional<Statistics.MeanEstimate> difference) {}
+            Outcome outcome,
+            int replicateCount,
+            double mean,
+            double[] quantiles,
+            Optional<Statistics.MeanEstimate> difference) {}
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * The results of one point of the top-level grid.
  *
- * @param plottedTicks the ticks of the points of each curve
+ * @param plottedTicks the ticks of the points of each curve; that of a shorter run has a prefix of them
  * @param forkTicks the fork tick of each replicate that was forked
  * @param variantCounters for each variant of {@code group}, the summaries by counter name
  */

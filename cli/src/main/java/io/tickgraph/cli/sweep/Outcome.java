@@ -7,7 +7,7 @@ enum Outcome {
     TOTAL,
     FINAL,
     PEAK,
-    /** The first tick at which the counter has its maximum. */
+    /** The first tick at which the counter has its maximum. A counter that is always 0 has none. */
     PEAK_TICK;
 
     String getName() {

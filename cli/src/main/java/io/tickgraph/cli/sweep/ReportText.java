@@ -36,6 +36,6 @@ final class ReportText {
     }
 
     static String formatNumber(double value) {
-        return String.format(Locale.ROOT, Math.abs(value) < 100 ? "%.1f" : "%,.0f", value);
+        return Double.isNaN(value) ? "" : String.format(Locale.ROOT, Math.abs(value) < 100 ? "%.1f" : "%,.0f", value);
     }
 }

@@ -17,7 +17,7 @@ final class Statistics {
     record MeanEstimate(double mean, double low, double high) {}
 
     static MeanEstimate estimateMean(double[] sample) {
-        double mean = Arrays.stream(sample).average().orElseThrow();
+        double mean = Arrays.stream(sample).average().orElse(Double.NaN);
         double margin = sample.length < 2
                 ? Double.NaN
                 : new TDistribution(null, sample.length - 1).inverseCumulativeProbability(0.975)
@@ -25,7 +25,7 @@ final class Statistics {
         return new MeanEstimate(mean, mean - margin, mean + margin);
     }
 
-    /** Interpolates linearly, as R and NumPy do by default. */
+    /** Interpolates linearly, as R and NumPy do by default. The quantiles of an empty sample are NaN. */
     static double[] computeQuantiles(double[] sample) {
         Percentile estimator = new Percentile().withEstimationType(Percentile.EstimationType.R_7);
         estimator.setData(sample);

@@ -146,8 +146,7 @@ final class SweepModels {
             ModelDefinition model;
             if (sweep.forkRule().isPresent()) {
                 // The tick of a threshold is not known yet; what is refused at tick 0 is refused at every tick.
-                int tick = sweep.forkRule().get() instanceof Sweep.ForkAtTick rule ? rule.tick() : 0;
-                model = loadModel(variant.scenario().asForkOf(group.parent(), tick));
+                model = loadModel(variant.scenario().asForkOf(group.parent(), group.forkTick()));
                 model.checkForkOf(loadModel(group.parent()));
             } else {
                 model = loadModel(variant.scenario());

@@ -57,21 +57,40 @@ final class SweepReport {
         this.models = models;
     }
 
-    /** Returns evenly spaced ticks that include the first and the last; none if the sweep has too many curves. */
-    static int[] selectPlottedTicks(Sweep sweep, int counterCount) {
+    /** Returns the distance between plotted ticks; 0 if the sweep has too many curves to plot. */
+    static int selectTickStride(Sweep sweep, int counterCount) {
         long curveCount = Math.max(1, (long) counterCount * sweep.countRuns() / sweep.replicateCount());
         if (curveCount > MAX_CURVE_COUNT) {
-            return new int[0];
+            return 0;
         }
-        int lastTick = sweep.groups().getFirst().parent().getFinalTick();
-        int stride = Math.max(
+        return Math.max(
                 1,
                 Math.ceilDiv(
-                        lastTick,
+                        summarizeFinalTicks(sweep).getMax(),
                         Math.clamp(TARGET_POINT_COUNT / curveCount, MIN_POINTS_PER_CURVE, MAX_POINTS_PER_CURVE)));
+    }
+
+    /** Returns the multiples of {@code stride} and the final ticks, which differ if a date has several calendars. */
+    static int[] selectPlottedTicks(Sweep.Group group, int stride) {
+        if (stride == 0) {
+            return new int[0];
+        }
+        int lastTick = streamFinalTicks(group).max().orElseThrow();
         return IntStream.concat(
-                        IntStream.iterate(0, tick -> tick < lastTick, tick -> tick + stride), IntStream.of(lastTick))
+                        IntStream.iterate(0, tick -> tick < lastTick, tick -> tick + stride), streamFinalTicks(group))
+                .distinct()
+                .sorted()
                 .toArray();
+    }
+
+    private static IntStream streamFinalTicks(Sweep.Group group) {
+        return group.variants().stream().mapToInt(variant -> variant.scenario().getFinalTick());
+    }
+
+    private static IntSummaryStatistics summarizeFinalTicks(Sweep sweep) {
+        return sweep.groups().stream()
+                .flatMapToInt(SweepReport::streamFinalTicks)
+                .summaryStatistics();
     }
 
     void writeReport(Path path, String title, GraphManifest graph, List<GroupSummary> groups) throws IOException {
@@ -88,7 +107,7 @@ final class SweepReport {
         models.getReportCounterNames().stream()
                 .findFirst()
                 .ifPresent(counterName -> html.append(MainEffectTable.formatTable(counterName, groups)));
-        appendIntroduction(graph, groups.getFirst().plottedTicks());
+        appendIntroduction(graph);
         groups.forEach(this::appendGroup);
         appendElement("footer", "tickgraph " + BuildInfo.readProductVersion() + ", graph " + graph.contentHash());
         html.append("</body></html>\n");
@@ -98,15 +117,18 @@ final class SweepReport {
         }
     }
 
-    private void appendIntroduction(GraphManifest graph, int[] plottedTicks) {
+    private void appendIntroduction(GraphManifest graph) {
+        IntSummaryStatistics finalTicks = summarizeFinalTicks(sweep);
+        int stride = selectTickStride(sweep, models.getReportCounterNames().size());
         Scenario scenario = sweep.groups().getFirst().parent();
         appendElement(
                 "p",
                 String.format(
                         Locale.ROOT,
-                        "%,d runs of %,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, with seeds from %d.",
+                        "%,d runs of %s%,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, with seeds from %d.",
                         sweep.countRuns(),
-                        scenario.getFinalTick(),
+                        finalTicks.getMin() < finalTicks.getMax() ? "up to " : "",
+                        finalTicks.getMax(),
                         graph.vertexCount(),
                         graph.edgeCount(),
                         sweep.replicateCount(),
@@ -117,13 +139,13 @@ final class SweepReport {
                         + "A paired difference is a run minus the first scenario's run with the same seed. "
                         + "Its 95% confidence interval reflects simulation noise only, not uncertainty in the parameters. "
                         + "summary.csv has the outcomes of all counters.");
-        if (plottedTicks.length == 0) {
+        if (stride == 0) {
             appendElement(
                     "p",
                     "Charts are omitted, because the sweep has more than " + MAX_CURVE_COUNT
                             + " curves. Select fewer counters with report_counters.");
-        } else if (plottedTicks.length <= scenario.getFinalTick()) {
-            appendElement("p", "Charts show one tick in " + plottedTicks[1] + "; tables use every tick.");
+        } else if (stride > 1) {
+            appendElement("p", "Charts show one tick in " + stride + "; tables use every tick.");
         }
     }
 
@@ -252,12 +274,18 @@ final class SweepReport {
     private void appendTableRow(Row row, CounterSummary.OutcomeSummary summary, boolean hasDifferences) {
         double[] quantiles = summary.quantiles();
         html.append("<tr><td>" + formatLegend(row));
+        if (summary.replicateCount() < sweep.replicateCount()) {
+            html.append(" (" + summary.replicateCount() + " of " + sweep.replicateCount() + " replicates have a peak)");
+        }
         TickCalendar calendar = summary.outcome() == Outcome.PEAK_TICK ? row.calendar() : null;
         DoubleFunction<String> formatValue = value -> formatNumber(value) + formatDateSuffix(value, calendar);
         html.append("<td>" + formatValue.apply(summary.mean()));
         html.append("<td>" + formatValue.apply(quantiles[quantiles.length / 2]));
         html.append(
-                "<td>" + formatValue.apply(quantiles[0]) + " to " + formatValue.apply(quantiles[quantiles.length - 1]));
+                summary.replicateCount() == 0
+                        ? "<td>"
+                        : "<td>" + formatValue.apply(quantiles[0]) + " to "
+                                + formatValue.apply(quantiles[quantiles.length - 1]));
         if (hasDifferences) {
             html.append(summary.difference()
                     .map(difference -> "<td>" + formatNumber(difference.mean()) + "<td>"
@@ -277,6 +305,6 @@ final class SweepReport {
     }
 
     private static String formatDateSuffix(double tick, @Nullable TickCalendar calendar) {
-        return calendar == null ? "" : " (" + calendar.getDate((int) Math.round(tick)) + ")";
+        return calendar == null || Double.isNaN(tick) ? "" : " (" + calendar.getDate((int) Math.round(tick)) + ")";
     }
 }

@@ -129,7 +129,7 @@ final class SweepScheduler {
         try {
             executeOnce(parent);
             OptionalInt forkTick = switch (sweep.forkRule().orElseThrow()) {
-                case Sweep.ForkAtTick rule -> OptionalInt.of(rule.tick());
+                case Sweep.ForkAtTick _ -> OptionalInt.of(group.forkTick());
                 case Sweep.ForkAtThreshold rule -> findThresholdTick(parent, models.getCounters(group.parent()), rule);
             };
             return forkTick.stream()

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and the merged tables in one pass over the runs' results. */
 final class SweepTables {
@@ -27,7 +28,7 @@ final class SweepTables {
     private final SweepModels models;
     private final Path outputDirectory;
     private final List<String> gridKeys;
-    private final int[] plottedTicks;
+    private final int tickStride;
     private final boolean hasDateColumn;
     private final MergedTables mergedTables;
 
@@ -38,7 +39,7 @@ final class SweepTables {
         this.outputDirectory = outputDirectory;
         hasDateColumn = models.countVariantsWithDates() > 0;
         gridKeys = List.copyOf(sweep.gridKinds().keySet());
-        plottedTicks = SweepReport.selectPlottedTicks(
+        tickStride = SweepReport.selectTickStride(
                 sweep, models.getReportCounterNames().size());
     }
 
@@ -80,12 +81,13 @@ final class SweepTables {
             throws IOException {
         List<Map<String, CounterSummary>> variantCounters = new ArrayList<>();
         Map<String, CounterSamples> baseline = Map.of();
+        int[] plottedTicks = SweepReport.selectPlottedTicks(group, tickStride);
         for (int index = 0; index < runsByVariant.size(); index++) {
             Sweep.Variant variant = group.variants().get(index);
             String keyFields = encodeKeyFields(group, variant);
             writeRuns(runsCsv, keyFields, runsByVariant.get(index));
             Map<String, CounterSamples> samples =
-                    writeTicks(ticksCsv, keyFields, group, variant, runsByVariant.get(index));
+                    writeTicks(ticksCsv, keyFields, group, variant, runsByVariant.get(index), plottedTicks);
             Map<String, CounterSummary> counters = new LinkedHashMap<>();
             for (var entry : samples.entrySet()) {
                 CounterSummary summary = entry.getValue().computeSummary(baseline.get(entry.getKey()));
@@ -102,8 +104,16 @@ final class SweepTables {
     }
 
     private Map<String, CounterSamples> writeTicks(
-            CsvWriter csv, String keyFields, Sweep.Group group, Sweep.Variant variant, List<SweepRun> runs)
+            CsvWriter csv,
+            String keyFields,
+            Sweep.Group group,
+            Sweep.Variant variant,
+            List<SweepRun> runs,
+            int[] groupTicks)
             throws IOException {
+        int[] plottedTicks = IntStream.of(groupTicks)
+                .filter(tick -> tick <= variant.scenario().getFinalTick())
+                .toArray();
         List<Counter> counters = models.getCounters(group, variant);
         TickCalendar calendar = models.getCalendar(group, variant);
         Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();

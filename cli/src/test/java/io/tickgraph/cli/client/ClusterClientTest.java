@@ -10,7 +10,13 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.storage.BlobRef;
@@ -151,6 +157,33 @@ class ClusterClientTest {
                 client.requestSnapshot(7, 0);
                 assertTrue(client.requestSnapshot(7, 0).ready());
             }
+        }
+    }
+
+    @Test
+    void doesNotDownloadJarForSchemaOfOldRun(@TempDir Path directory) throws IOException {
+        new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory);
+        GraphManifest graph = GraphDirectory.readManifest(directory);
+        var jar = new BlobRef(DigestUtils.sha256Hex("jar"), 3);
+        String scenarioJson = Scenario.parseToml("ticks = 1\nmodel.jar_sha256 = '" + jar.sha256() + "'")
+                .toJson();
+        String inputsJson = ApiJson.MAPPER.writeValueAsString(new RunInputs(
+                graph.graphId(), List.of(new RunInputs.Segment(0, scenarioJson, jar, 7, new byte[0])), -1));
+        String url = startServer(exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            if (path.endsWith("/result-schema")) {
+                sendResponse(exchange, 400, "{\"error\": \"no such file\"}");
+            } else {
+                sendResponse(
+                        exchange,
+                        200,
+                        path.endsWith("/inputs") ? inputsJson : path.contains("/blobs/") ? "jar" : graph.toJson());
+            }
+        });
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            String message = assertThrows(InvalidInputException.class, () -> new RunResults(client, 7))
+                    .toString();
+            assertTrue(message.contains("no such file") && message.contains("--execute-jar"), message);
         }
     }
 

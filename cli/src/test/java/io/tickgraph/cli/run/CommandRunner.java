@@ -47,7 +47,17 @@ public final class CommandRunner {
     }
 
     public Execution startCommand(String arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
+        return startCommand(List.of(), arguments);
+    }
+
+    /** Starts the command from a shell that has executed {@code setup}, such as a redirection or a {@code ulimit}. */
+    public Execution startInShell(String setup, String arguments) throws IOException {
+        return startCommand(List.of("bash", "-c", setup + "; exec \"$@\"", "bash"), arguments);
+    }
+
+    private Execution startCommand(List<String> prefix, String arguments) throws IOException {
+        List<String> command = new ArrayList<>(prefix);
+        command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.cluster.LocalCluster;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +49,13 @@ class LocalRunTest {
             while (first.process().isAlive() && !first.readErrors().contains("upload")) {
                 Thread.sleep(10);
             }
+            String inputs =
+                    GraphDirectory.readManifest(directory.resolve("graph")).graphId()
+                            + Scenario.readFile(directory.resolve("audit.toml"), List.of())
+                                    .toJson();
+            assertEquals(
+                    ".cluster-" + DigestUtils.sha256Hex(inputs).substring(0, 16),
+                    listOutputNames().getFirst());
             cluster = ClusterFile.readFile(
                     directory.resolve("actual", listOutputNames().getFirst(), "cluster", ClusterFile.FILE_NAME));
             try (var client = new ClusterClient(cluster)) {

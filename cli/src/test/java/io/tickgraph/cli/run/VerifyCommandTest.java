@@ -135,15 +135,31 @@ class VerifyCommandTest {
         Files.delete(jar);
         cli.assertSuccess("results " + run + " --output jar" + CLUSTER);
         cli.assertSameFiles("jar-reference", "jar", "manifest.json", name);
-        assertVerified("jar", "0..1: partners.csv, partners.parquet, ticks.csv");
+        cli.assertFailure(2, "pass --execute-jar", "verify jar --graph graph");
+        String verification = "verify jar --graph graph --execute-jar";
+        assertEquals(
+                "jar matches the reference engine in ticks 0..1: partners.csv, partners.parquet, ticks.csv",
+                cli.assertSuccess(verification));
 
         Files.writeString(directory.resolve("jar", name), " ", StandardOpenOption.APPEND);
-        cli.assertFailure(1, name + " was altered", "verify jar --graph graph");
+        cli.assertFailure(1, name + " was altered", verification);
         Files.delete(directory.resolve("jar", name));
-        cli.assertFailure(1, name + " is missing", "verify jar --graph graph");
+        cli.assertFailure(1, name + " is missing", verification);
 
         cli.assertSuccess("reference sis.toml --graph graph --output jar-reference");
         assertFalse(Files.exists(directory.resolve("jar-reference", name)));
+    }
+
+    @Test
+    void bindsRequestIdToVerifyModeOfJar() throws Exception {
+        PartnerModelJar.writeJar(directory.resolve("mode.jar"));
+        Files.writeString(
+                directory.resolve("mode.toml"),
+                "ticks = 1\nmodel = { jar = 'mode.jar', class = '%s', person = 3, partner = 7 }\n"
+                        .formatted(PartnerModel.class.getName()));
+        String submission = "run mode.toml --graph graph --detach --request-id mode" + CLUSTER;
+        cli.assertSuccess(submission + " --set verify=sampled");
+        cli.assertFailure(2, "which has other inputs", submission);
     }
 
     @Test

@@ -36,6 +36,26 @@ class CounterSamplesTest {
     }
 
     @Test
+    void omitsReplicatesWithoutEventFromPeakTick() {
+        CounterSamples baseline = createSamples(new double[][] {{0, 1, 0}, {0, 1, 0}, {0, 0, 0}});
+        CounterSummary.OutcomeSummary peakTick = createSamples(new double[][] {{0, 0, 1}, {0, 0, 0}, {0, 0, 1}})
+                .computeSummary(baseline)
+                .outcomes()
+                .get(2);
+
+        assertEquals(2, peakTick.mean());
+        assertArrayEquals(new double[] {2, 2, 2, 2, 2}, peakTick.quantiles());
+        assertEquals(1, peakTick.difference().orElseThrow().mean());
+        assertEquals(
+                Double.NaN,
+                createSamples(new double[][] {{0, 0}})
+                        .computeSummary(null)
+                        .outcomes()
+                        .get(2)
+                        .mean());
+    }
+
+    @Test
     void givesNoIntervalForOneReplicate() {
         assertTrue(Double.isNaN(Statistics.estimateMean(new double[] {3}).low()));
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -161,6 +162,38 @@ class SweepCommandTest {
     }
 
     @Test
+    void convertsDatesWithTheCalendarOfEachGridPoint() throws Exception {
+        writeSweep("""
+                set = { 'model.start_date' = 2024-03-01, ticks = 2024-03-10 }
+                grid = { 'model.start_date' = [2024-03-02, 2024-03-05, 2024-02-29] }
+                fork = { tick = 2024-03-07 }
+                report_counters = ["S"]
+                """);
+        runner.assertSuccess(COMMAND + "dates");
+        assertEquals(
+                List.of("5", "2", "7"),
+                readRows("dates/runs.csv").stream().map(row -> row[4]).toList());
+        assertEquals(List.of(9, 6, 11), countCurvePoints());
+
+        writeSweep("""
+                set = { 'model.start_date' = 2024-03-01, ticks = 2024-03-10 }
+                scenarios = [{ name = "a", grid = { 'model.start_date' = [2024-03-02, 2024-03-05, 2024-02-29] } }]
+                report_counters = ["S"]
+                """);
+        runner.assertSuccess(COMMAND + "dates");
+        // The paired differences end with the shorter run.
+        assertEquals(List.of(9, 6, 11, 6, 9), countCurvePoints());
+    }
+
+    private List<Integer> countCurvePoints() throws IOException {
+        return Pattern.compile("<polyline [^>]*points=\"([^\"]*) \"")
+                .matcher(Files.readString(directory.resolve("dates/report.html")))
+                .results()
+                .map(curve -> curve.group(1).split(" ", -1).length)
+                .toList();
+    }
+
+    @Test
     void resumesAfterAKillAndReusesOnlyEqualInputs() throws Exception {
         writeSweep("replicates = 300");
         Process killed = runner.startCommand(COMMAND + "resumed --parallel 1").process();
@@ -234,15 +267,15 @@ class SweepCommandTest {
 
     @Test
     void keepsAllTablesIfWritingOneFails() throws Exception {
-        writeSweep("set = { ticks = 2, 'model.outputs.transitions' = true }");
+        writeSweep("set = { ticks = 2, 'model.outputs.counts' = [{ counters = 'I' }] }");
         runner.assertSuccess(COMMAND + "study");
         PathUtils.copyDirectory(directory.resolve("study"), directory.resolve("previous"));
-        // This table is merged after the others, and its name exceeds the file system's limit only with the prefix.
-        writeSweep("set = { ticks = 3, 'model.outputs.transitions' = true, 'model.outputs.counts' = [{ name = '"
-                + "z".repeat(240) + "', counters = 'I' }] }");
-        runner.assertFailure(1, "sweep-zzz", COMMAND + "study");
+        // Only the report, which is written after the tables, exceeds the limit of 64 KiB.
+        writeSweep("set = { ticks = 300, 'model.outputs.counts' = [{ counters = 'I' }] }");
+        runner.startInShell("ulimit -f 64", COMMAND + "study").assertExitStatus(1);
+        assertEquals(2, countCompletedRuns("study"));
         runner.assertSameFiles("previous", "study", SWEEP_FILES);
-        runner.assertSameFiles("previous", "study", "sweep-rt.csv", "sweep-transitions.csv", "sweep.json");
+        runner.assertSameFiles("previous", "study", "sweep-counts.csv", "sweep.json");
     }
 
     @Test

@@ -73,11 +73,21 @@ class SweepFileTest {
             scenarios = [{ name = 'a' }, { name = 'a' }]                               | unique, non-empty name
             scenarios = [{ name = 'a', 'model.a' = 1 }]                                | unknown key
             scenarios = [{ name = 'a', set = { 'model.a' = 1 } }];grid.'model.a.b' = [1] | top-level [grid] varies
+            scenarios = [{ name = 'a', set = { 'model.a_file' = 'base.toml' } }];grid.'model.a.b' = [1] | top-level [grid] varies
+            grid = { 'model.a' = [1], 'model.a_file' = ['base.toml'] }                 | 'model.a' is set twice
             replicates = 100000;grid.'model.a' = [1, 2]                                | the limit is 100000
             """)
     void refusesInvalidInputWithItsLine(String lines, String expectedMessage) {
         String message = assertRefused(lines.replace(';', '\n'));
         assertTrue(message.contains("sweep.toml:2") && message.contains(expectedMessage), message);
+    }
+
+    @Test
+    void appliesFileBeforeTheKeysInsideIt() throws IOException {
+        Files.writeString(directory.resolve("data.json"), "{\"x\": 5}");
+        Sweep sweep = readSweep("grid = { 'model.data_file' = ['data.json'], 'model.data.x' = [7] }");
+        String json = sweep.groups().getFirst().parent().toJson();
+        assertTrue(json.contains("\"data\":{\"x\":7}"), json);
     }
 
     @Test

@@ -31,6 +31,7 @@ public final class DirectoryVerifier {
     private final StoredResults stored;
     private final Path directory;
     private final ManifestFile manifest;
+    private final boolean executesJar;
     private final Consumer<String> messageListener;
     private final List<String> differences = new ArrayList<>();
 
@@ -42,7 +43,8 @@ public final class DirectoryVerifier {
     /** If {@code differences} is empty, the files {@code comparedNames} have the values of the reference engine. */
     public record Report(List<String> differences, List<String> comparedNames, int firstTick, int finalTick) {}
 
-    private DirectoryVerifier(StoredResults stored, Consumer<String> messageListener) {
+    private DirectoryVerifier(StoredResults stored, boolean executesJar, Consumer<String> messageListener) {
+        this.executesJar = executesJar;
         this.stored = stored;
         this.messageListener = messageListener;
         directory = stored.directory();
@@ -53,6 +55,7 @@ public final class DirectoryVerifier {
      * Changes nothing in {@code directory}.
      *
      * @param temporaryDirectory holds the recomputed files until this method returns
+     * @param executesJar whether the user trusts the model jars in {@code directory}; otherwise their results are refused
      * @param messageListener receives each difference as soon as it is found, and notes on what is not verified
      * @throws InvalidInputException if the graph is another one, or intact results cannot be recomputed
      */
@@ -60,10 +63,11 @@ public final class DirectoryVerifier {
             Path directory,
             Path graphDirectory,
             Path temporaryDirectory,
+            boolean executesJar,
             TickListener tickListener,
             Consumer<String> messageListener)
             throws IOException {
-        var verifier = new DirectoryVerifier(StoredResults.readDirectory(directory), messageListener);
+        var verifier = new DirectoryVerifier(StoredResults.readDirectory(directory), executesJar, messageListener);
         try (Graph graph = verifier.stored.loadGraph(graphDirectory);
                 var scratch = new SpillDirectory(temporaryDirectory, ".tickgraph-verify-")) {
             verifier.checkHashes();
@@ -106,7 +110,7 @@ public final class DirectoryVerifier {
         provenance.mapScenariosByFirstTick().values().stream()
                 .flatMap(scenario -> ResultDirectory.findJarFileName(scenario).stream())
                 .distinct()
-                .forEach(name -> addNote("Executing the code in " + directory.resolve(name)));
+                .forEach(this::checkJarTrusted);
         try (var execution = new LineageExecution(provenance, graph)) {
             Set<String> tableNames = OutputTables.listTableNames(execution.listModels());
             ResultLayout layout =
@@ -121,6 +125,14 @@ public final class DirectoryVerifier {
                     summary -> tickListener.reportTick(summary.tick(), lastTick));
             return layout;
         }
+    }
+
+    private void checkJarTrusted(String name) {
+        if (!executesJar) {
+            throw new InvalidInputException("that would execute the code in " + directory.resolve(name)
+                    + " with your permissions. If you trust it, pass --execute-jar.");
+        }
+        addNote("Executing the code in " + directory.resolve(name));
     }
 
     private void reportOmissions(Set<String> tableNames, ResultLayout layout) {

@@ -209,7 +209,12 @@ class DirectoryVerifierTest {
 
     private DirectoryVerifier.Report verifyResults(String graphName) throws IOException {
         return DirectoryVerifier.verifyDirectory(
-                results, directory.resolve(graphName), directory.resolve("temporary"), (_, _) -> {}, messages::add);
+                results,
+                directory.resolve(graphName),
+                directory.resolve("temporary"),
+                false,
+                (_, _) -> {},
+                messages::add);
     }
 
     private void replaceText(String name, String pattern, String replacement) throws IOException {

@@ -19,8 +19,12 @@ public record Sweep(
         List<Group> groups,
         List<Parameter> reportCounters,
         Map<String, Set<Parameter.Kind>> gridKinds) {
-    /** One point of the top-level grid. The first of {@code variants} is the baseline of the others. */
-    public record Group(Map<String, String> gridValues, Scenario parent, List<Variant> variants) {}
+    /**
+     * One point of the top-level grid. The first of {@code variants} is the baseline of the others.
+     *
+     * @param forkTick the tick of a {@link ForkAtTick} rule in the calendar of {@code parent}; otherwise 0
+     */
+    public record Group(Map<String, String> gridValues, Scenario parent, int forkTick, List<Variant> variants) {}
 
     /** A named scenario at one point of its own grid. */
     public record Variant(String name, Map<String, String> gridValues, Scenario scenario) {}
@@ -28,8 +32,8 @@ public record Sweep(
     /** Selects the last tick that the variants share with their parent. */
     public sealed interface ForkRule {}
 
-    /** Selects a fixed tick. */
-    public record ForkAtTick(int tick) implements ForkRule {}
+    /** Selects each group's {@link Group#forkTick}. */
+    public record ForkAtTick() implements ForkRule {}
 
     /** Selects the first tick after which the sum of the named counters is at least {@code threshold}. */
     public record ForkAtThreshold(List<Parameter> counters, long threshold) implements ForkRule {}

@@ -26,7 +26,7 @@ public final class SweepFile {
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
     /** A key precedes the keys inside it, and array indexes ascend, so that each override finds what it extends. */
-    private static final Comparator<String> KEY_ORDER = Comparator.comparing(key -> NUMBER.matcher(normalizeKey(key))
+    private static final Comparator<String> KEY_ORDER = Comparator.comparing(key -> NUMBER.matcher(findTargetKey(key))
             .replaceAll(number -> "0".repeat(9 - number.group().length()) + number.group()));
 
     private final Path directory;
@@ -48,17 +48,17 @@ public final class SweepFile {
     private Sweep parseSweep(TrackedParameter root) {
         Scenario base = applySettings(readScenario(root.get("scenario")), root.get("set"), Set.of());
         var groups = new ArrayList<Sweep.Group>();
+        Optional<Sweep.ForkRule> forkRule = parseForkRule(root.get("fork"));
         for (GridPoint point : expandSamples(base, root.get("samples"), root.get("grid"))) {
-            groups.add(new Sweep.Group(point.values(), point.scenario(), parseVariants(root.get("scenarios"), point)));
+            Scenario parent = point.scenario();
+            int forkTick = forkRule.orElse(null) instanceof Sweep.ForkAtTick
+                    ? parent.parseTick(root.get("fork").get("tick"), parent.getFinalTick())
+                    : 0;
+            groups.add(new Sweep.Group(point.values(), parent, forkTick, parseVariants(root.get("scenarios"), point)));
         }
         int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
-        var sweep = new Sweep(
-                replicateCount,
-                parseForkRule(root.get("fork"), base),
-                groups,
-                listNames(root.get("report_counters")),
-                gridKinds);
+        var sweep = new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds);
         root.checkAllKeysRead((_, _) -> false);
         return sweep;
     }
@@ -172,7 +172,7 @@ public final class SweepFile {
     private static List<String> listOverrideKeys(Parameter table, Set<String> fixedKeys) {
         var normalizedKeys = new HashSet<String>();
         for (String key : table.getKeys()) {
-            String normalizedKey = normalizeKey(key);
+            String normalizedKey = findTargetKey(key);
             // TOML parses model.a = {b = 1} and model.a.b = 1 alike, but only the first is meant to replace model.a.
             if (normalizedKey.equals("model")) {
                 throw table.get(key)
@@ -182,7 +182,7 @@ public final class SweepFile {
                 throw table.get(key).createError("'" + normalizedKey + "' is set twice");
             }
             for (String fixedKey : fixedKeys) {
-                if ((fixedKey + ".").startsWith(normalizedKey + ".")) {
+                if ((findTargetKey(fixedKey) + ".").startsWith(normalizedKey + ".")) {
                     throw table.get(key)
                             .createError(
                                     SHARED_KEYS.contains(fixedKey)
@@ -203,7 +203,7 @@ public final class SweepFile {
         }
     }
 
-    private static Optional<Sweep.ForkRule> parseForkRule(Parameter fork, Scenario base) {
+    private static Optional<Sweep.ForkRule> parseForkRule(Parameter fork) {
         if (!fork.isPresent()) {
             return Optional.empty();
         }
@@ -214,9 +214,7 @@ public final class SweepFile {
             throw fork.createError("expected either 'tick', or 'counters' and 'threshold'");
         }
         return Optional.of(
-                tick.isPresent()
-                        ? new Sweep.ForkAtTick(base.parseTick(tick, base.getFinalTick()))
-                        : new Sweep.ForkAtThreshold(counters, threshold.asLong()));
+                tick.isPresent() ? new Sweep.ForkAtTick() : new Sweep.ForkAtThreshold(counters, threshold.asLong()));
     }
 
     private static List<Parameter> listNames(Parameter names) {
@@ -231,6 +229,11 @@ public final class SweepFile {
 
     private static String normalizeKey(String key) {
         return key.strip().replace('[', '.').replace("]", "");
+    }
+
+    /** Returns the key that an override replaces, which is {@code X} for {@code X_file}. */
+    private static String findTargetKey(String key) {
+        return normalizeKey(key).replaceFirst("_file([\"']?)$", "$1");
     }
 
     private static String formatLabel(Parameter value) {

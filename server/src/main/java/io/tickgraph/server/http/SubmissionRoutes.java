@@ -22,6 +22,7 @@ import io.tickgraph.server.api.RunRequest;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that validate a scenario: submission, fork and estimate. */
+/** The requests that configure a model: submission, fork, estimate and the recovery of a result schema. */
 final class SubmissionRoutes {
     private static final int MAX_REQUEST_ID_LENGTH = 200;
     private static final long MAX_MODEL_JAR_BYTES = 64 << 20;
@@ -43,6 +44,7 @@ final class SubmissionRoutes {
     private final ClusterBlobs blobs;
     private final Engine engine;
     private final VertexIdChecker vertexIdChecker;
+    private final ManifestBudget manifestBudget = new ManifestBudget();
 
     SubmissionRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
         this.cluster = cluster;
@@ -56,6 +58,7 @@ final class SubmissionRoutes {
         routes.post("/api/v1/runs", this::submitRun);
         routes.post(Requests.RUN_PATH + "/fork", this::forkRun);
         routes.post("/api/v1/estimate", this::estimateRun);
+        routes.get(Requests.RUN_PATH + "/result-schema", this::getResultSchema);
     }
 
     private void submitRun(Context context) throws IOException {
@@ -76,13 +79,26 @@ final class SubmissionRoutes {
                         request.modelJar(),
                         List.of(),
                         !request.vertexIdsChecked()));
-        checkSameRequest(run, graphId, scenario, -1);
+        RepeatedRequests.checkSubmission(run, graphId, scenario);
         context.json(describeRun(run.id()));
     }
 
     private void forkRun(Context context) throws IOException {
         RunRequest request = Requests.parseBody(context, RunRequest.class);
-        RunRecord parent = runs.requireRun(cluster.readState(), Requests.parseRunId(context));
+        long parentRunId = Requests.parseRunId(context);
+        ClusterState state = cluster.readState();
+        // The parent of an existing fork may have been deleted, or may have become suspect.
+        RunRecord run = Optional.ofNullable(request.requestId())
+                .flatMap(requestId -> runs.findRunByRequest(state, requestId))
+                .orElseGet(() -> queueFork(context, request, runs.requireRun(state, parentRunId)));
+        Optional<RunRecord> parent = RunRepository.containsRun(state, parentRunId)
+                ? Optional.of(runs.requireRun(state, parentRunId))
+                : Optional.empty();
+        RepeatedRequests.checkFork(run, request, parentRunId, parent);
+        context.json(describeRun(run.id()));
+    }
+
+    private RunRecord queueFork(Context context, RunRequest request, RunRecord parent) {
         String graphId = parent.getSpec().graphId();
         if (request.graphId() != null && !request.graphId().equals(graphId)) {
             throw new InvalidInputException("A fork runs on the graph of its parent, " + graphId);
@@ -96,7 +112,7 @@ final class SubmissionRoutes {
         RunLabels labels =
                 request.parseLabels(parent.submission().labels().source().name());
         var forkPoint = new Command.ForkPoint(parent.id(), tick);
-        RunRecord run = queueRun(context, request, labels, Optional.of(forkPoint), state -> {
+        return queueRun(context, request, labels, Optional.of(forkPoint), state -> {
             RunSpec parentSpec = runs.requireRun(state, parent.id()).getSpec();
             List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
             if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
@@ -108,8 +124,22 @@ final class SubmissionRoutes {
                     .orElse(null);
             return createSpec(GraphRoutes.requireGraph(state, graphId), scenario, modelJar, ancestors, true);
         });
-        checkSameRequest(run, graphId, scenario, tick);
-        context.json(describeRun(run.id()));
+    }
+
+    /** Lets a client write the results of a run without a stored schema, and not execute its jar. */
+    private void getResultSchema(Context context) {
+        ClusterState state = cluster.readState();
+        int tick = Requests.clampToInt(Requests.parseLong("tick", context.queryParam("tick")));
+        RunSpec spec =
+                runs.requireRun(state, Requests.parseRunId(context)).getSpec().getSpecAt(tick);
+        byte[] schema = spec.resultSchema();
+        if (schema.length == 0) {
+            GraphRecord graph = GraphRoutes.requireGraph(state, spec.graphId());
+            byte[] modelJar = spec.modelJar().map(this::readModelJar).orElse(new byte[0]);
+            schema = ValidatorProcess.recoverSchema(
+                    new SchemaRecovery(graph.manifestJson(), spec.resolveScenarioJson(), modelJar));
+        }
+        context.contentType("application/octet-stream").result(schema);
     }
 
     private void estimateRun(Context context) throws IOException {
@@ -117,7 +147,8 @@ final class SubmissionRoutes {
         GraphRecord graph =
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
         RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
-        context.json(RunEstimate.create(graph, spec, countMachines(cluster.readState())));
+        int machineCount = countMachines(cluster.readState());
+        context.json(manifestBudget.executeTask(graph, () -> RunEstimate.create(graph, spec, machineCount)));
     }
 
     private RunStatus describeRun(long runId) {
@@ -137,6 +168,9 @@ final class SubmissionRoutes {
         if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
             throw new InvalidInputException(
                     "request_id has " + requestId.length() + " characters, expected 1.." + MAX_REQUEST_ID_LENGTH);
+        }
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
+            throw new InvalidInputException("request_id has an unpaired surrogate, expected valid Unicode text");
         }
         // Validation can take seconds, so it is not repeated with the proposal.
         Map<String, RunSpec> specsByRequestId = new HashMap<>();
@@ -190,17 +224,7 @@ final class SubmissionRoutes {
                 .count();
     }
 
-    private static void checkSameRequest(RunRecord run, String graphId, Scenario scenario, int forkTick) {
-        RunSpec spec = run.getSpec();
-        if (!spec.graphId().equals(graphId)
-                || !Scenario.parseJson(spec.scenarioJson()).formatInputs().equals(scenario.formatInputs())
-                || spec.getForkTick() != forkTick) {
-            throw new ConflictResponse("request_id '" + run.submission().requestId() + "' belongs to run " + run.id()
-                    + ", which has other inputs");
-        }
-    }
-
-    private static Scenario resolveScenario(RunRequest request, @Nullable String defaultJson) {
+    static Scenario resolveScenario(RunRequest request, @Nullable String defaultJson) {
         String toml = request.scenarioToml();
         String json = request.scenarioJson() == null && toml == null ? defaultJson : request.scenarioJson();
         List<String> overrides = request.parseOverrides();
@@ -230,13 +254,15 @@ final class SubmissionRoutes {
                 ancestors.stream().map(RunSpec::resolveScenarioJson).toList(),
                 jars,
                 Set.of());
-        ModelValidator.Result result = validator.validateModel(engine);
+        ModelValidator.Result result = manifestBudget.executeTask(graph, () -> validator.validateModel(engine));
         Set<Long> absentIds =
                 checksVertexIds ? vertexIdChecker.findAbsentIds(result.requiredVertexIds(), graph) : Set.of();
         // Only the model can name the key of an absent id, so the error comes from a second validation.
         return (absentIds.isEmpty()
                         ? result
-                        : validator.withAbsentVertexIds(absentIds).validateModel(engine))
+                        : manifestBudget.executeTask(
+                                graph,
+                                () -> validator.withAbsentVertexIds(absentIds).validateModel(engine)))
                 .spec();
     }
 

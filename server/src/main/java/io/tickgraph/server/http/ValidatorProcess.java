@@ -16,14 +16,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs a {@link ModelValidator} in a child JVM. A client repeats a failed request on every coordinator, so a model that
- * exits or exhausts the heap in a coordinator's own JVM would stop all of them.
+ * Runs a {@link ModelValidator} or a {@link SchemaRecovery} in a child JVM. A client repeats a failed request on every
+ * coordinator, so a model that exits or exhausts the heap in a coordinator's own JVM would stop all of them.
  */
 final class ValidatorProcess {
     private static final long TIMEOUT_SECONDS = 20;
     private static final int TIMEOUT_EXIT_STATUS = 124;
     private static final Semaphore PROCESS_PERMITS = new Semaphore(2, true);
-    private static final RecordCodec<ModelValidator> REQUEST_CODEC = RecordCodec.create(ModelValidator.class);
+    private static final RecordCodec<Request> REQUEST_CODEC = RecordCodec.create(Request.class);
     private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.create(Response.class);
 
     /** The process is short-lived, and its stdout carries data. */
@@ -34,15 +34,35 @@ final class ValidatorProcess {
             "-XX:ActiveProcessorCount=2",
             "-Xlog:disable");
 
-    record Response(Optional<ModelValidator.Result> result, String error) {}
+    /** Has exactly one of its components. */
+    record Request(Optional<ModelValidator> validator, Optional<SchemaRecovery> recovery) {}
+
+    record Response(Optional<ModelValidator.Result> result, byte[] schema, Optional<String> error) {
+        static Response createFailure(String error) {
+            return new Response(Optional.empty(), new byte[0], Optional.of(error));
+        }
+    }
 
     private ValidatorProcess() {}
 
     static ModelValidator.Result runValidator(ModelValidator validator) {
+        return sendRequest(new Request(Optional.of(validator), Optional.empty()))
+                .result()
+                .orElseThrow();
+    }
+
+    static byte[] recoverSchema(SchemaRecovery recovery) {
+        return sendRequest(new Request(Optional.empty(), Optional.of(recovery))).schema();
+    }
+
+    private static Response sendRequest(Request request) {
         PROCESS_PERMITS.acquireUninterruptibly();
         try {
-            Response response = RESPONSE_CODEC.decode(runProcess(REQUEST_CODEC.encode(validator)));
-            return response.result().orElseThrow(() -> new InvalidInputException(response.error()));
+            Response response = RESPONSE_CODEC.decode(runProcess(REQUEST_CODEC.encode(request)));
+            if (response.error().isPresent()) {
+                throw new InvalidInputException(response.error().get());
+            }
+            return response;
         } catch (IOException exception) {
             throw new ServiceUnavailableResponse("Cannot run the process that configures the model: " + exception);
         } finally {
@@ -75,7 +95,7 @@ final class ValidatorProcess {
 
     /** Answers the request on stdin. The child enforces the timeout itself, since it may outlive its coordinator. */
     public static void main(String[] arguments) throws IOException {
-        ModelValidator validator = REQUEST_CODEC.decode(System.in.readAllBytes());
+        Request request = REQUEST_CODEC.decode(System.in.readAllBytes());
         CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
                 .execute(() -> Runtime.getRuntime().halt(TIMEOUT_EXIT_STATUS));
         ExitReporter.keepExitStatus();
@@ -83,11 +103,14 @@ final class ValidatorProcess {
         System.setOut(System.err);
         Response response;
         try {
-            response = new Response(Optional.of(validator.validateInThisProcess(new ShardedEngine())), "");
+            response = new Response(
+                    request.validator().map(validator -> validator.validateInThisProcess(new ShardedEngine())),
+                    request.recovery().map(SchemaRecovery::recoverInThisProcess).orElse(new byte[0]),
+                    Optional.empty());
         } catch (InvalidInputException exception) {
-            response = new Response(Optional.empty(), String.valueOf(exception.getMessage()));
+            response = Response.createFailure(String.valueOf(exception.getMessage()));
         } catch (Exception | Error failure) {
-            response = new Response(Optional.empty(), "Configuring the model threw " + failure);
+            response = Response.createFailure("Configuring the model threw " + failure);
         }
         output.write(RESPONSE_CODEC.encode(response));
         output.flush();

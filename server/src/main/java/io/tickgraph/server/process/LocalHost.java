@@ -83,7 +83,12 @@ public final class LocalHost {
             return requestedHost.get();
         }
         // Some distributions map a machine's own name to a loopback address, which other machines cannot reach.
-        return usesTls && InetAddress.getByName(advertisedHost).isLoopbackAddress() ? "0.0.0.0" : advertisedHost;
+        if (usesTls && InetAddress.getByName(advertisedHost).isLoopbackAddress()) {
+            throw new InvalidInputException("The host " + advertisedHost + " resolves to a loopback address on this"
+                    + " machine, which other machines cannot reach. Map it to the machine's address in /etc/hosts,"
+                    + " or pass --bind 0.0.0.0 to listen on all interfaces.");
+        }
+        return advertisedHost;
     }
 
     private static boolean isLocal(String host) {

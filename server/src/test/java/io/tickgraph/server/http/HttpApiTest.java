@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.ShardStatistics;
@@ -16,7 +19,9 @@ import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.BlobList;
+import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.storage.BlobRef;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -26,6 +31,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -220,6 +226,75 @@ class HttpApiTest {
     void startsOneRunPerRequestId() throws Exception {
         assertEquals(submitRun("repeated"), submitRun("repeated"));
         api.assertStatus(409, "POST", RUNS, createRequest("repeated", "seed=2"));
+    }
+
+    @Test
+    void bindsRequestIdOfForkToItsParent() throws Exception {
+        String parent = completeRun("first parent");
+        String otherParent = completeRun("second parent", "seed=2");
+        var request = Map.of("request_id", "forecast", "tick", 5, "overrides", List.of("seed=9"));
+        JsonNode forkId =
+                api.assertStatus(200, "POST", parent + "/fork", request).path("run_id");
+        api.assertStatus(409, "POST", otherParent + "/fork", request);
+
+        String fork = RUNS + "/" + forkId;
+        api.waitUntil("GET", fork, status -> status.path("state").asText().equals("COMPLETED"));
+        var earlierRequest = Map.of("request_id", "earlier forecast", "tick", 3, "overrides", List.of("ticks=8"));
+        JsonNode earlierId =
+                api.assertStatus(200, "POST", fork + "/fork", earlierRequest).path("run_id");
+
+        api.assertStatus(204, "DELETE", parent);
+        assertEquals(
+                forkId, api.assertStatus(200, "POST", parent + "/fork", request).path("run_id"));
+        api.assertStatus(409, "POST", parent + "/fork", Map.of("request_id", "forecast", "tick", 5));
+        api.assertStatus(204, "DELETE", fork);
+        assertEquals(
+                earlierId,
+                api.assertStatus(200, "POST", fork + "/fork", earlierRequest).path("run_id"));
+        api.assertStatus(409, "POST", fork + "/fork", Map.of("request_id", "earlier forecast", "tick", 3));
+    }
+
+    @Test
+    void refusesRequestIdOfEarlierRelease() throws Exception {
+        api.getCommitLog().setInterceptor(HttpApiTest::convertToThirdVersion);
+        try {
+            api.assertStatus(409, "POST", RUNS, createRequest("before upgrade"));
+        } finally {
+            api.getCommitLog().setInterceptor(UnaryOperator.identity());
+        }
+        String error = api.assertStatus(409, "POST", RUNS, createRequest("before upgrade"))
+                .path("error")
+                .asText();
+        assertTrue(error.contains("an earlier release submitted"), error);
+    }
+
+    private static Command convertToThirdVersion(Command command) {
+        if (command instanceof Command.Fenced fenced) {
+            return new Command.Fenced(fenced.readSequence(), convertToThirdVersion(fenced.command()), fenced.keys());
+        }
+        if (!(command instanceof Command.SubmitRun submission)) {
+            return command;
+        }
+        Scenario scenario = Scenario.parseJson(submission
+                .spec()
+                .scenarioJson()
+                .replace("\"format_version\":" + ScenarioHistory.CURRENT_VERSION, "\"format_version\":3"));
+        return new Command.SubmitRun(
+                submission.requestId(),
+                0,
+                RunSpecs.createSpec(new ShardedEngine(), RunSpecs.createGraphRecord(graph), scenario, new byte[0]),
+                1,
+                Optional.empty(),
+                submission.labels());
+    }
+
+    @Test
+    void refusesRequestIdWithUnpairedSurrogate() throws Exception {
+        api.assertStatus(
+                400,
+                "POST",
+                RUNS,
+                ApiJson.MAPPER.writeValueAsString(createRequest("ID")).replace("ID", "\\ud800"));
     }
 
     @Test
