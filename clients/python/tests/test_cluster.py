@@ -122,6 +122,15 @@ def test_fork_shares_the_past_of_its_parent(cluster: Cluster, graph_directory: P
     assert fork_ticks["new_E"].iloc[fork_tick + 2 :].sum() == 0 < parent_ticks["new_E"].iloc[fork_tick + 2 :].sum()
 
 
+def test_fork_has_its_counters_before_its_first_tick(cluster: Cluster, graph_directory: Path) -> None:
+    parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 2})
+    parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    vaccination = {"type": "vaccination", "efficacy": 0.5, "doses_per_day": 7}
+    fork = parent.fork_at_tick(2, {"model.interventions": [vaccination]})
+
+    assert fork.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()["doses"].tolist() == [0, 0, 0]
+
+
 def test_dates_replace_ticks(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:
     overrides = {"model.start_date": date(2024, 2, 28), "model.ticks_per_day": 2, "ticks": date(2024, 3, 1)}
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, overrides)
@@ -250,6 +259,8 @@ def test_wait_outlasts_the_loss_of_the_quorum(local_cluster: LocalCluster, activ
             for _ in range(2):
                 with pytest.raises(ClusterUnavailableError):
                     run.get_status()
+            with pytest.raises(ClusterUnavailableError):
+                run.download_results(local_cluster.directory / "unused")
         active_run.cancel_run()
         assert isinstance(waiting.exception(), RunFailedError)
 

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tickgraph import Cluster, InvalidInputError
+from tickgraph._launcher import run_command
 from tickgraph._overrides import format_overrides
 from tickgraph._tables import Column, read_csv_table, read_table_file, select_format
 
@@ -109,3 +110,11 @@ def test_table_keeps_labels_as_text(tmp_path: Path, fields: list[str], expected_
     table = read_csv_table(path, [{"name": "=label", "type": "VARCHAR", "nullable": False}])
 
     assert table["=label"].tolist() == expected_labels
+
+
+def test_command_may_write_more_than_a_pipe_holds(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    launcher = tmp_path / "launcher"
+    launcher.write_text("#!/bin/sh\nexec timeout 60 seq 100000\n")
+    launcher.chmod(0o700)
+    monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
+    assert run_command(["export"]).endswith("\n100000")

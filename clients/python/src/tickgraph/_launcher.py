@@ -4,39 +4,46 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
-from tickgraph.errors import InvalidInputError, TickgraphError
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
 
 PathArgument = str | os.PathLike[str]
 
 INVALID_INPUT_EXIT_STATUS = 2
+# The command has no exit status of its own for an outage.
+OUTAGE_MESSAGE_PREFIX = "No coordinator completed the request"
 
 
 def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
     """Returns stdout. The cluster is only ever the one in arguments, never that of $TICKGRAPH_CLUSTER."""
     error_lines = []
-    with subprocess.Popen(
-        [find_launcher(), *arguments],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-        env=create_environment(),
-        text=True,
-        errors="replace",
-    ) as process:
+    # A pipe for stdout could fill while this function waits for stderr.
+    with (
+        tempfile.TemporaryFile("w+", errors="replace") as output_file,
+        subprocess.Popen(
+            [find_launcher(), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=output_file,
+            stderr=subprocess.PIPE,
+            env=create_environment(),
+            text=True,
+            errors="replace",
+        ) as process,
+    ):
         try:
-            # These commands write at most an id to stdout, so its pipe cannot fill meanwhile.
             for line in process.stderr or ():
                 error_lines.append(line)
                 if shows_progress:
                     sys.stderr.write(line)
-            output = process.communicate()[0]
+            process.wait()
         finally:
             process.terminate()
-    if process.returncode != 0:
-        raise create_command_error(arguments[0], process.returncode, "".join(error_lines))
-    return output.strip()
+        if process.returncode != 0:
+            raise create_command_error(arguments[0], process.returncode, "".join(error_lines))
+        output_file.seek(0)
+        return output_file.read().strip()
 
 
 def find_launcher() -> str:
@@ -52,6 +59,8 @@ def create_environment() -> dict[str, str]:
 
 def create_command_error(command_name: str, exit_status: int, error_output: str) -> TickgraphError:
     message = ("\n" + error_output).split("\nerror: ", 1)[-1].strip()
+    if message.startswith(OUTAGE_MESSAGE_PREFIX):
+        return ClusterUnavailableError(message)
     error_type = InvalidInputError if exit_status == INVALID_INPUT_EXIT_STATUS else TickgraphError
     return error_type(message or f"tickgraph {command_name} exited with status {exit_status}")
 

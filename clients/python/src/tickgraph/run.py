@@ -147,7 +147,7 @@ class Run:
         """Returns the committed ticks, with the columns of ticks.csv. Raises RunFailedError if some may be wrong."""
         ticks = self._session.send_request("GET", f"{self._path}/ticks")
         self.get_status().check_no_suspect_ticks()
-        counter_names = list(ticks[-1]["counters"]) if ticks else []
+        counter_names = self._session.send_request("GET", f"{self._path}/counter-names")
         table = pd.DataFrame(
             [
                 [tick["tick"], tick["digest"], *(tick["counters"].get(name, 0) for name in counter_names)]

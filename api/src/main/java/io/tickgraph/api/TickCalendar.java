@@ -3,12 +3,19 @@ package io.tickgraph.api;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The dates of the ticks. Tick 0 is the first tick of {@code startDate}. */
 public record TickCalendar(LocalDate startDate, int ticksPerDay) {
     public static final int MAX_TICKS_PER_DAY = 1440;
+
+    /** Only a date that starts with its year is unambiguous. Spreadsheets and pandas may append midnight. */
+    private static final Pattern TABLE_DATE =
+            Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})([ T]0?0:00(:00(\\.0+)?)?)?");
 
     /** Reads {@code start_date} and {@code ticks_per_day} of a {@code [model]} table; null without the former. */
     public static @Nullable TickCalendar parseCalendar(Parameter model) {
@@ -70,6 +77,18 @@ public record TickCalendar(LocalDate startDate, int ticksPerDay) {
     /** Returns whether {@code text} is a tick number and needs no calendar. */
     public static boolean isNumber(String text) {
         return text.matches("-?[0-9]{1,18}");
+    }
+
+    /** Returns a table's cell such as {@code 2020/3/16} as {@code 2020-03-16}; empty if it is not in a date's form. */
+    public static Optional<String> normalizeDate(String text) {
+        Matcher date = TABLE_DATE.matcher(text);
+        return date.matches()
+                ? Optional.of(date.group(1) + "-" + padDigits(date.group(2)) + "-" + padDigits(date.group(3)))
+                : Optional.empty();
+    }
+
+    private static String padDigits(String digits) {
+        return digits.length() == 1 ? "0" + digits : digits;
     }
 
     private static LocalDate parseDate(String text, Function<String, InvalidInputException> createError) {

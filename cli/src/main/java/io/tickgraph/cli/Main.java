@@ -49,7 +49,12 @@ public final class Main {
             }
         }
         try {
-            System.exit(createCommandLine(arguments).execute(arguments));
+            int exitStatus = createCommandLine(arguments).execute(arguments);
+            if (System.out.checkError()) {
+                System.err.println("error: Cannot write to stdout, so the command's output is incomplete");
+                exitStatus = Math.max(exitStatus, ExitCode.SOFTWARE);
+            }
+            System.exit(exitStatus);
         } catch (Error error) {
             // The threads that a server has started would keep the JVM alive.
             exitWithError(error);

@@ -3,6 +3,7 @@ package io.tickgraph.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.server.jar.ChildJvm;
 import java.io.File;
 import java.net.InetAddress;
@@ -26,6 +27,13 @@ class MainTest {
             assertEquals(0, Main.createCommandLine(initArguments).execute(initArguments));
             assertWorkerExits(directory, config);
         }
+    }
+
+    @Test
+    void failsIfStdoutCannotBeWritten(@TempDir Path directory) throws Exception {
+        new CommandRunner(directory)
+                .startInShell("exec >/dev/full", "--version")
+                .assertExitStatus(1);
     }
 
     private static void assertWorkerExits(Path directory, String config) throws Exception {

@@ -57,14 +57,12 @@ final class TickChecker {
     }
 
     private void compareWithReference(Operation operation, CommittedTick tick) {
-        var actual =
-                new ReferenceTick(tick.digest(), List.copyOf(tick.counters().values()));
-        if (tick.tick() < reference.size() && !actual.equals(reference.get(tick.tick()))) {
+        if (tick.tick() < reference.size() && !reference.get(tick.tick()).matchesTick(tick)) {
             ReferenceTick expected = reference.get(tick.tick());
             violations.addViolation(
                     Promise.P1,
                     operation,
-                    "tick " + tick.tick() + " has digest=" + actual.digest() + " and counters=" + actual.counters()
+                    "tick " + tick.tick() + " has digest=" + tick.digest() + " and counters=" + tick.counters()
                             + ", expected " + expected.digest() + " and " + expected.counters());
         }
     }

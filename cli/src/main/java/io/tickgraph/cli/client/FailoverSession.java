@@ -12,6 +12,10 @@ import java.util.TreeMap;
 /** Repeats a call on one coordinator after another until one answers, and stays with that one. Thread-safe. */
 final class FailoverSession {
     private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(8);
+
+    /** The ratio of the first idle timeout to the first probe timeout. */
+    private static final int IDLE_TIMEOUT_FACTOR = 30;
+
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
     private final HttpClient httpClient;
@@ -61,25 +65,35 @@ final class FailoverSession {
         var backoff = new Backoff(MAX_RETRY_DELAY);
         Map<String, String> failuresByUrl = new TreeMap<>();
         Duration probeTimeout = initialProbeTimeout;
+        Duration idleTimeout = initialProbeTimeout.multipliedBy(IDLE_TIMEOUT_FACTOR);
         long firstFailureNanos = 0;
         while (true) {
             int firstIndex = preferredIndex;
             MissingBlobException missingBlob = null;
+            boolean hasIdleTimeout = false;
             for (int offset = 0; offset < getCoordinatorCount(); offset++) {
                 int index = (firstIndex + offset) % getCoordinatorCount();
                 String url = cluster.apiUrls().get(index);
                 try {
-                    T result = call.sendTo(new Endpoint(httpClient, url, cluster.token(), probeTimeout));
+                    T result = call.sendTo(new Endpoint(httpClient, url, cluster.token(), probeTimeout, idleTimeout));
                     preferredIndex = index;
                     return result;
                 } catch (MissingBlobException exception) {
                     missingBlob = exception;
+                } catch (Endpoint.IdleTimeoutException _) {
+                    // The request may only be slow, so it gets more time and does not count as an outage.
+                    hasIdleTimeout = true;
+                    idleTimeout = idleTimeout.multipliedBy(2);
                 } catch (Endpoint.RetryableException failure) {
                     if (failuresByUrl.isEmpty()) {
                         firstFailureNanos = System.nanoTime();
                     }
                     failuresByUrl.put(url, "\n  " + url + ": " + failure.getMessage());
                 }
+            }
+            if (hasIdleTimeout) {
+                failuresByUrl.clear();
+                continue;
             }
             if (missingBlob != null) {
                 throw missingBlob;

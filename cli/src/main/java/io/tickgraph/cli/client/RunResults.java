@@ -4,6 +4,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.TickCalendar;
+import io.tickgraph.cli.console.ModelOutput;
 import io.tickgraph.engine.results.LockFile;
 import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
@@ -95,7 +96,8 @@ public final class RunResults {
             return StoredSchema.decodeSchema(segment.resultSchema(), graph);
         }
         if (executesJar || segment.modelJar() == null) {
-            return ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment));
+            byte[] modelJar = client.downloadModelJar(segment);
+            return ModelOutput.redirectToStderr(() -> ModelLoader.recoverSchema(scenario, graph, modelJar));
         }
         try {
             return StoredSchema.decodeSchema(client.getResultSchema(runId, segment.firstTick()), graph);

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.console.ModelOutput;
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.cli.console.Units;
 import io.tickgraph.engine.scenario.Scenario;
@@ -38,7 +39,8 @@ public final class EstimateCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = inputs.readScenario();
         GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(inputs.graphDirectory));
-        RunSpec spec = RunSpecs.createSpec(new ShardedEngine(), graph, scenario, scenario.getModelJar());
+        RunSpec spec = ModelOutput.redirectToStderr(
+                () -> RunSpecs.createSpec(new ShardedEngine(), graph, scenario, scenario.getModelJar()));
         Map<String, List<ClusterStatus.Capacity>> machines = cluster.isSpecified() ? readMachines() : Map.of();
         RunEstimate estimate = RunEstimate.create(graph, spec, machines.size());
         if (printsJson) {

@@ -2,6 +2,7 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.OutputDirectory;
@@ -9,11 +10,13 @@ import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IORunnable;
 
 /**
  * Writes the results of a run in the background while it runs. If that fails, or a tick turns out to be suspect, they
@@ -49,11 +52,26 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
         }
     }
 
-    /** Completes the files. Throws like {@link RunResults#writeResults}. */
-    void finishResults(RunStatus ended) throws IOException {
-        if (ended.committedTick() < 0) {
-            return;
+    /**
+     * Completes the files. Throws like {@link RunResults#writeResults}, except that it outlasts an outage.
+     *
+     * @param outageHandler called before each further attempt
+     */
+    void finishResults(RunStatus ended, IORunnable outageHandler) throws IOException {
+        var backoff = new Backoff(Duration.ofMillis(POLL_INTERVAL_MILLIS));
+        while (ended.committedTick() >= 0) {
+            try {
+                completeFiles(ended);
+                return;
+            } catch (ClusterUnavailableException exception) {
+                download.printMessage("Still waiting. " + exception.getMessage());
+                outageHandler.run();
+                backoff.sleepBeforeRetry();
+            }
         }
+    }
+
+    private void completeFiles(RunStatus ended) throws IOException {
         if (task.isDone() || ended.firstSuspectTick() >= 0) {
             close();
             ResultsCommand.writeResults(new RunResults(client, ended.runId()), outputDirectory);

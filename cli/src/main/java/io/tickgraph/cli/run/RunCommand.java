@@ -3,6 +3,7 @@ package io.tickgraph.cli.run;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.console.ModelOutput;
 import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
@@ -76,7 +77,8 @@ public final class RunCommand implements Callable<Integer> {
         labels.parseLabels(); // Refuses invalid labels before any upload.
         Scenario scenario = inputs.readScenario();
         GraphManifest graph = GraphDirectory.readManifest(inputs.graphDirectory);
-        ModelDefinition model = ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
+        ModelDefinition model =
+                ModelOutput.redirectToStderr(() -> ModelLoader.loadModel(scenario, graph, scenario.getModelJar()));
         vertexIdsChecked = checkVertexIds(model, graph);
         if (cluster.isSpecified() && outputDirectory == null) {
             return runOnCluster(scenario, null);
@@ -122,7 +124,7 @@ public final class RunCommand implements Callable<Integer> {
             try (var results = new ResultsFollower(client, submitted, output)) {
                 RunStatus ended = RunWatcher.watchRun(client, submitted, results);
                 int exitStatus = RunWatcher.reportOutcome(ended);
-                results.finishResults(ended);
+                results.finishResults(ended, () -> {});
                 return exitStatus;
             }
         }
@@ -151,7 +153,7 @@ public final class RunCommand implements Callable<Integer> {
                     // finishResults throws for suspect ticks, and a repeated command must not attach to the failed run.
                     local.deleteOnClose();
                 }
-                results.finishResults(ended);
+                results.finishResults(ended, local::restartExitedProcesses);
                 local.deleteOnClose();
                 return exitStatus;
             }

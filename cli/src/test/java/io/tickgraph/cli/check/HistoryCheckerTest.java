@@ -26,7 +26,7 @@ class HistoryCheckerTest {
 
     private final HistoryChecker checker = new HistoryChecker(
             IntStream.rangeClosed(0, FINAL_TICK)
-                    .mapToObj(tick -> new ReferenceTick(createTick(tick).digest(), List.of((long) tick)))
+                    .mapToObj(tick -> new ReferenceTick(createTick(tick).digest(), Map.of("updated", (long) tick)))
                     .toList(),
             new ProgressChecker.Timeouts(Duration.ofSeconds(60), Optional.of(Duration.ofSeconds(30))),
             _ -> {});

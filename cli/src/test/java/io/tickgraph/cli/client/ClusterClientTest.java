@@ -3,6 +3,7 @@ package io.tickgraph.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertThrowsExactly;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -95,6 +96,33 @@ class ClusterClientTest {
         });
         try (var client = new ClusterClient(createClusterFile(url))) {
             assertEquals(12, client.getRun(7).committedTick());
+        }
+    }
+
+    @Test
+    void repeatsRequestWhoseResponseIsLost() throws IOException {
+        var requestCount = new AtomicInteger();
+        String url = startServer(exchange -> {
+            if (exchange.getRequestURI().getPath().equals("/health/live") || requestCount.incrementAndGet() > 1) {
+                sendResponse(exchange, 200, "answer");
+            }
+        });
+        try (var httpClient = HttpClient.newHttpClient()) {
+            var session = new FailoverSession(
+                    httpClient, createClusterFile(url), Duration.ofSeconds(50), Duration.ofMillis(100), 0);
+            assertEquals(
+                    "answer", new String(session.executeCall(endpoint -> endpoint.sendRequest("GET", "/")), UTF_8));
+        }
+    }
+
+    @Test
+    void doesNotTakeFullDiskForOutage(@TempDir Path directory) throws IOException {
+        String url = startServer(exchange -> sendResponse(exchange, 200, "content"));
+        var blob = new BlobRef(DigestUtils.sha256Hex("content"), 7);
+        Files.createSymbolicLink(directory.resolve(blob.sha256()), Path.of("/dev/full"));
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            assertThrowsExactly(
+                    IOException.class, () -> client.downloadBlobs(List.of(blob), directory, TransferListener.NONE));
         }
     }
 

@@ -34,6 +34,9 @@ public final class PartnerModel implements Model {
 
     @Override
     public VertexProgram configure(ModelBuilder builder) {
+        if (builder.getParameters().get("prints").asBooleanOr(false)) {
+            System.out.println("Configured the model");
+        }
         return new Program(
                 builder.requireVertexId(builder.getParameters().get("person")),
                 builder.requireVertexId(builder.getParameters().get("partner")),

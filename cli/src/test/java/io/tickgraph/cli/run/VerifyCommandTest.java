@@ -6,14 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -160,6 +164,53 @@ class VerifyCommandTest {
         String submission = "run mode.toml --graph graph --detach --request-id mode" + CLUSTER;
         cli.assertSuccess(submission + " --set verify=sampled");
         cli.assertFailure(2, "which has other inputs", submission);
+    }
+
+    @Test
+    void printsOnlyTheRunIdOfJarThatPrints() throws Exception {
+        PartnerModelJar.writeJar(directory.resolve("printing.jar"));
+        Files.writeString(
+                directory.resolve("printing.toml"),
+                "ticks = 1\nmodel = { jar = 'printing.jar', class = '%s', person = 3, partner = 7, prints = true }\n"
+                        .formatted(PartnerModel.class.getName()));
+        String output = cli.assertSuccess("run printing.toml --graph graph --detach" + CLUSTER);
+        assertTrue(output.matches("[0-9]+"), output);
+    }
+
+    @Test
+    void completesResultsAfterOutageThatFollowsTheRun() throws Exception {
+        ClusterFile cluster = ClusterFile.readFile(directory.resolve("cluster/cluster.json"));
+        List<Long> pids =
+                cluster.processes().stream().map(ClusterFile.ProcessEntry::pid).toList();
+        var outageCount = new AtomicInteger();
+        try (var client = new ClusterClient(cluster);
+                var failingClient = new ClusterClient(cluster, Duration.ZERO);
+                var output = OutputDirectory.lockDirectory(directory.resolve("outage"), OutputDirectory.Kind.RUN)) {
+            RunStatus ended = client.getRun(Long.parseLong(completedRun));
+            sendSignal("STOP", pids);
+            try (var follower = new ResultsFollower(failingClient, ended, output)) {
+                follower.finishResults(ended, () -> {
+                    outageCount.incrementAndGet();
+                    sendSignal("CONT", pids);
+                });
+            } finally {
+                sendSignal("CONT", pids);
+            }
+        }
+        assertTrue(outageCount.get() > 0);
+        cli.assertSameFiles("2020", "outage", "manifest.json");
+    }
+
+    private static void sendSignal(String signal, List<Long> pids) throws IOException {
+        for (long pid : pids) {
+            assertEquals(
+                    0,
+                    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue());
+        }
     }
 
     @Test

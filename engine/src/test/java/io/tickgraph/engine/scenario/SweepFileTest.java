@@ -115,6 +115,13 @@ class SweepFileTest {
     }
 
     @Test
+    void readsSampledDatesInTheFormsOfOtherTables() throws IOException {
+        assertEquals(
+                List.of(Map.of("sample", "0", "model.a", "2020-03-16", "model.b", "2020-03-06")),
+                readSamples("model.a,model.b\n2020-03-16 00:00:00,2020/3/6\n"));
+    }
+
+    @Test
     void keepsSampledLabelsAndArrays() throws IOException {
         assertEquals(
                 List.of(Map.of("sample", "0", "model.a", "007", "model.b", "[1, 2]", "model.'c d'", "1,2")),

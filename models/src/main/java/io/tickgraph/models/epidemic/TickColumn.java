@@ -4,6 +4,7 @@ import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TickCalendar;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -11,10 +12,6 @@ import java.util.regex.Pattern;
 
 /** The column {@code tick} or {@code date} of a series. */
 record TickColumn(InputTable table, int index) {
-    /** Only a date that starts with its year is unambiguous. Spreadsheets and pandas may append midnight. */
-    private static final Pattern DATE =
-            Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})([ T]0?0:00(:00(\\.0+)?)?)?");
-
     private static final Pattern NUMERIC_DATE = Pattern.compile("((?:19|20)[0-9]{2})([0-9]{2})([0-9]{2})");
 
     static TickColumn findColumn(InputTable table) {
@@ -39,9 +36,9 @@ record TickColumn(InputTable table, int index) {
 
     private long parseTick(InputTable.Row row) {
         String text = row.getText(index);
-        Matcher date = DATE.matcher(text);
-        if (date.matches()) {
-            return convertDate(row, date);
+        Optional<String> date = TickCalendar.normalizeDate(text);
+        if (date.isPresent()) {
+            return convertText(row, date.get());
         }
         if (table.header().get(index).equalsIgnoreCase("date")) {
             Matcher numericDate = NUMERIC_DATE.matcher(text);
@@ -50,7 +47,7 @@ record TickColumn(InputTable table, int index) {
                             .builder()
                             .requireCorrectedRule(
                                     "a date such as 20200316 in a series", ScenarioHistory.SECOND_VERSION)) {
-                return convertDate(row, numericDate);
+                return convertText(row, numericDate.replaceFirst("$1-$2-$3"));
             }
             if (table.refusesAmbiguity()) {
                 throw row.createError("expected a date that starts with its year, such as 2020-03-16, found '" + text
@@ -59,14 +56,6 @@ record TickColumn(InputTable table, int index) {
         }
         double number = row.getNumber(index);
         return !TickCalendar.isNumber(text) && number == (int) number ? (int) number : convertText(row, text);
-    }
-
-    private long convertDate(InputTable.Row row, Matcher date) {
-        return convertText(row, date.group(1) + "-" + padDigits(date.group(2)) + "-" + padDigits(date.group(3)));
-    }
-
-    private static String padDigits(String digits) {
-        return digits.length() == 1 ? "0" + digits : digits;
     }
 
     private long convertText(InputTable.Row row, String text) {

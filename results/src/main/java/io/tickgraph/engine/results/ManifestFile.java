@@ -97,7 +97,11 @@ public final class ManifestFile {
                 entry.put(LAST_SOURCE_TICK_KEY, tick);
             }
         });
-        entry.set("columns", MAPPER.valueToTree(file.columns()));
+        List<ColumnFormat> formats =
+                file.columns().stream().map(ColumnFormat::ofNumbers).toList();
+        List<TableColumn> columns = (name.endsWith(".parquet") ? ColumnFormat.deduplicateNames(formats) : formats)
+                .stream().map(ColumnFormat::column).toList();
+        entry.set("columns", MAPPER.valueToTree(columns));
     }
 
     /** Lists the file {@code name} without columns, and returns its entry. */

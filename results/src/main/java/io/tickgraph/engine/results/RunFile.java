@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -18,6 +20,7 @@ public final class RunFile {
     public static final String FILE_NAME = "run.json";
 
     private static final String MANIFEST_HASH_KEY = "manifest_sha256";
+    private static final String STATE_FILES_KEY = "state_files";
     private static final String CHECKSUM_KEY = "checksum";
 
     private RunFile() {}
@@ -29,7 +32,21 @@ public final class RunFile {
                 .put("build_commit", BuildInfo.readCommit().orElse(null))
                 .put("graph_id", graphId)
                 .put(MANIFEST_HASH_KEY, manifestHash);
+        // The manifest cannot list them, since it is the same for every command that writes the run's results.
+        for (String name : ResultDirectory.listFileNames(directory)) {
+            if (StateFile.parseTick(name).isPresent()) {
+                root.withArrayProperty(STATE_FILES_KEY).add(name);
+            }
+        }
         JsonFiles.writeObject(directory.resolve(FILE_NAME), replaceChecksum(root));
+    }
+
+    /** Returns the names of the state files that were written together with the results in {@code directory}. */
+    public static List<String> listStateFileNames(Path directory) throws IOException {
+        var names = new ArrayList<String>();
+        readFile(directory.resolve(FILE_NAME))
+                .ifPresent(root -> root.path(STATE_FILES_KEY).forEach(name -> names.add(name.asText())));
+        return names;
     }
 
     /** Refuses a directory whose {@code run.json} may be the user's own file. */

@@ -77,6 +77,9 @@ public final class DirectoryVerifier {
 
     private void checkHashes() throws IOException {
         RunFile.findAlteration(directory, manifest.hasCurrentFormat()).ifPresent(this::addDifference);
+        RunFile.listStateFileNames(directory).stream()
+                .filter(name -> !stored.fileNames().contains(name))
+                .forEach(name -> addDifference(directory + "/" + name + " is missing"));
         for (String name : new TreeSet<>(manifest.getFileNames())) {
             if (!stored.fileNames().contains(name)) {
                 addDifference(directory + "/" + name + " is missing");

@@ -57,6 +57,17 @@ class ResultDirectoryTest {
     }
 
     @Test
+    void manifestHasTheColumnNamesOfEachFormat() throws IOException {
+        var manifest = ManifestFile.createForGraph("graph");
+        var file = new WrittenFile(List.of(TableColumn.ofLong("IS"), TableColumn.ofLong("Is")), "hash");
+        manifest.addFile("counts.csv", file);
+        manifest.addFile("counts.parquet", file);
+
+        assertEquals(List.of("IS", "Is"), TableColumn.listNames(manifest.getColumns("counts.csv")));
+        assertEquals(List.of("IS", "Is_1"), TableColumn.listNames(manifest.getColumns("counts.parquet")));
+    }
+
+    @Test
     void removesTablesOfThePreviousRunAndKeepsOtherFiles() throws IOException {
         writeResults(parent, 0, "a.csv", "a.parquet", "b.csv");
         Files.writeString(directory.resolve("observed.csv"), "tick,cases\n");

@@ -118,7 +118,7 @@ class DirectoryVerifierTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ticks.csv", "rt.parquet", "run.json"})
+    @ValueSource(strings = {"ticks.csv", "rt.parquet", "run.json", "state-7.csv"})
     void namesMissingFile(String name) throws IOException {
         Files.delete(results.resolve(name));
         assertEquals(

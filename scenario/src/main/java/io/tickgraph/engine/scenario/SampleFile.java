@@ -3,10 +3,12 @@ package io.tickgraph.engine.scenario;
 import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.graph.table.DataTables;
 import io.tickgraph.graph.table.Numbers;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -74,6 +76,10 @@ final class SampleFile {
         String text = cell.text();
         if (text.isEmpty()) {
             throw new InvalidInputException(location + ": a field is empty; each sample needs a value for each key");
+        }
+        Optional<String> date = TickCalendar.normalizeDate(text);
+        if (date.isPresent()) {
+            return new Node.Scalar(date.get(), location);
         }
         if (Double.isNaN(cell.number()) && Numbers.isNumber(text)) {
             throw new InvalidInputException(

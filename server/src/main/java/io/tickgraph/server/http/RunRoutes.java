@@ -41,6 +41,10 @@ final class RunRoutes {
         routes.get(Requests.RUN_PATH, this::getRun);
         registerView(routes, "/inputs", RunViews::describeInputs);
         registerView(routes, "/calendar", RunViews::describeCalendar);
+        registerView(
+                routes,
+                "/counter-names",
+                run -> engine.decodeGlobalPlan(run.getSpec().globalPlan()).getCounterNames());
         registerView(routes, "/shards", RunViews::describeShards);
         routes.get(Requests.RUN_PATH + "/events", this::listEvents);
         registerView(routes, "/timings", run -> run.activity().timings());
