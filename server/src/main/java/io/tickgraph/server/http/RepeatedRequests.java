@@ -55,7 +55,7 @@ final class RepeatedRequests {
 
     private static void checkScenario(RunRecord run, Scenario requested) {
         Scenario stored = Scenario.parseJson(run.getSpec().scenarioJson());
-        if (stored.toJson().equals(requested.toJson())) {
+        if (stored.toJson().equals(Scenario.parseJson(requested.toJson()).toJson())) {
             return;
         }
         checkInputs(run, stored.formatInputs().equals(requested.formatInputs()) && isFromEarlierRelease(stored));
