@@ -10,12 +10,21 @@ import java.util.function.Consumer;
  * @param <C> the commands, which are idempotent because one proposal may be applied more than once
  */
 public interface CommitLog<S, C> {
-    /** Outdated voters would overwrite the log of a current one that joins them. */
     String ROLLBACK_ADVICE = "Several coordinator disks were rolled back to outdated data directories. Stop all"
-            + " coordinators before starting one with a current directory,"
-            + " then follow \"Several outdated coordinators\" in docs/operations.md.";
+            + " coordinators, and follow \"Several outdated coordinators\" in docs/operations.md.";
+
     /** Returns the locally applied state, which may be stale but contains only committed commands. */
     S getLocalState();
+
+    /** Returns the lineage of a state at least as new as any returned so far. A log that cannot diverge needs none. */
+    default LogLineage getLocalLineage() {
+        return LogLineage.EMPTY;
+    }
+
+    /** Returns the latest position that this coordinator has applied, including before its restart. */
+    default LogPosition getWitnessedPosition() {
+        return LogPosition.NONE;
+    }
 
     /** Registers the callback that runs after the local state changes. Several changes may share one call. */
     void setListener(Runnable listener);

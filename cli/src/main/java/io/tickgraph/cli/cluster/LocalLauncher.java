@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,10 +138,33 @@ final class LocalLauncher implements AutoCloseable {
         return pids;
     }
 
+    /** Returns where the cluster last started, if not here. A copy must not answer the clients of its original. */
+    private Optional<Path> findOriginalDirectory() throws IOException {
+        if (!Files.exists(clusterFile)) {
+            return Optional.empty();
+        }
+        for (ClusterFile.ProcessEntry process :
+                ClusterFile.readFile(clusterFile).processes()) {
+            Path recorded = Path.of(process.dataDirectory()).resolveSibling("").resolveSibling("");
+            if (!Files.exists(recorded) || !Files.isSameFile(recorded, directory)) {
+                return Optional.of(recorded);
+            }
+        }
+        return Optional.empty();
+    }
+
     /** A stopped cluster keeps its ports, unless another program has taken one of them. */
     private ClusterConfig reservePorts(LocalLayout layout) throws IOException, InterruptedException {
         ClusterCredentials credentials;
-        if (layout.bootstrapped() || Files.exists(configFile)) {
+        Optional<Path> original = findOriginalDirectory();
+        if (original.isPresent()) {
+            LOGGER.warn(
+                    "{} was copied or moved from {}. It gets new ports and credentials, so clients need its new {}",
+                    directory,
+                    original.get(),
+                    clusterFile);
+            credentials = ClusterConfig.readFile(configFile).credentials().regenerateSecrets(List.of());
+        } else if (layout.bootstrapped() || Files.exists(configFile)) {
             ClusterConfig config = ClusterConfig.readFile(configFile);
             int firstPort = config.coordinators().getFirst().port();
             reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -60,6 +61,27 @@ class LocalClusterTest {
                 LocalLayout.readFile(directory.resolve(LocalLayout.FILE_NAME)).workers();
         assertEquals(WorkerOptions.DEFAULTS, workers.getFirst().options());
         assertEquals(1L << 30, workers.getLast().options().memoryBytes());
+    }
+
+    @Test
+    void copyDoesNotAnswerTheClientsOfItsOriginal(@TempDir Path copyDirectory) throws Exception {
+        ClusterFile original = new LocalCluster(directory).startCluster(SMALL);
+        new LocalCluster(directory).stopCluster();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.skip(1).toList()) {
+                Files.copy(file, copyDirectory.resolve(directory.relativize(file)));
+            }
+        }
+        var copy = new LocalCluster(copyDirectory);
+        try {
+            ClusterFile copied = copy.startCluster(SMALL);
+            copy.waitUntilReady();
+            assertNotEquals(original.token(), copied.token());
+            copy.stopCluster();
+            assertEquals(copied.token(), copy.startCluster(SMALL).token());
+        } finally {
+            copy.stopCluster();
+        }
     }
 
     @Test

@@ -110,6 +110,7 @@ public final class Coordinator implements Node, ClusterService {
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
             sendHeartbeats();
+            log.verifyWitnesses();
             scheduler.advanceTimers(log.getLocalState());
             scheduleRuns();
         });
@@ -158,7 +159,7 @@ public final class Coordinator implements Node, ClusterService {
             case ClusterMessage.CoordinatorHeartbeat heartbeat -> {
                 peerAddresses.add(heartbeat.coordinator().address());
                 directory.handleHeartbeat(heartbeat);
-                log.observeCoordinator(heartbeat.sequence());
+                log.observeCoordinator(heartbeat.coordinator().name(), heartbeat.witness());
             }
             default -> LOGGER.debug("Ignoring a message for a worker from {}", senderAddress);
         }
@@ -172,10 +173,11 @@ public final class Coordinator implements Node, ClusterService {
 
     private void handleWorkerHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         directory.handleHeartbeat(heartbeat);
-        log.observeWorker(heartbeat.witnessedSequence());
+        log.observeWorker(heartbeat.worker().name(), heartbeat.witness());
         long intervalNanos = directory.getWorkerHeartbeatIntervalNanos();
         if ((heartbeat.capacity().runs().isEmpty() && heartbeat.intervalNanos() == intervalNanos)
-                || !isActingLeader()) {
+                || !isActingLeader()
+                || !log.containsWitness(heartbeat.witness())) {
             return;
         }
         ClusterState state = log.getLocalState();
@@ -195,7 +197,7 @@ public final class Coordinator implements Node, ClusterService {
         environment.send(
                 heartbeat.worker().address(),
                 new ClusterMessage.HeartbeatReply(
-                        state.sequence(),
+                        log.getOwnWitness(),
                         obsoleteRunIds,
                         suspendedRunIds,
                         ProcessMemory.rankRuns(
@@ -259,9 +261,7 @@ public final class Coordinator implements Node, ClusterService {
         }
         lastHeartbeatNanos = environment.getNanos();
         var heartbeat = new ClusterMessage.CoordinatorHeartbeat(
-                settings.identity(),
-                log.getLocalState().sequence(),
-                directory.getWorkers().size());
+                settings.identity(), log.getOwnWitness(), directory.getWorkers().size());
         directory.handleHeartbeat(heartbeat);
         peerAddresses.forEach(address -> environment.send(address, heartbeat));
     }

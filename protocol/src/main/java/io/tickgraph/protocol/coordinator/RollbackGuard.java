@@ -4,14 +4,19 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.LogLineage;
+import io.tickgraph.protocol.LogPosition;
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.worker.Worker;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * A commit log that halts the process rather than serve a state older than one that another process has seen. This
+ * A commit log that halts the process rather than serve a state that lacks commits which another process has seen. This
  * catches the rollback of more coordinator disks than the quorum tolerates.
  */
 final class RollbackGuard implements CommitLog<ClusterState, Command> {
@@ -22,7 +27,11 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
 
     private final Environment environment;
     private final CommitLog<ClusterState, Command> log;
-    private long witnessedSequence;
+
+    /** By process name, the witnesses that the local state did not contain when they arrived. */
+    private final Map<String, LogWitness> pendingWitnesses = new TreeMap<>();
+
+    private boolean isVerifying;
     private long readyNanos;
 
     RollbackGuard(Environment environment, CommitLog<ClusterState, Command> log) {
@@ -31,13 +40,34 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
         readyNanos = environment.getNanos() + MAX_WITNESS_WAIT_NANOS;
     }
 
-    void observeWorker(long sequence) {
-        observeCoordinator(sequence);
+    void observeWorker(String processName, LogWitness witness) {
+        observeCoordinator(processName, witness);
         readyNanos += Math.min(0, environment.getNanos() + WITNESS_ROUND_NANOS - readyNanos);
     }
 
-    void observeCoordinator(long sequence) {
-        witnessedSequence = Math.max(witnessedSequence, sequence);
+    void observeCoordinator(String processName, LogWitness witness) {
+        if (log.getLocalLineage().contradictsPosition(witness.position())) {
+            haltProcess(processName, witness);
+        } else if (!containsWitness(witness)) {
+            pendingWitnesses.merge(processName, witness, LogWitness::mergeWith);
+        }
+    }
+
+    LogWitness getOwnWitness() {
+        return new LogWitness(log.getLocalState().sequence(), log.getWitnessedPosition());
+    }
+
+    boolean containsWitness(LogWitness witness) {
+        return witness.sequence() <= log.getLocalState().sequence()
+                && log.getLocalLineage().containsPosition(witness.position());
+    }
+
+    /** Finds out whether the local state only lags, even if no request comes. Called periodically. */
+    void verifyWitnesses() {
+        if (!isVerifying && hasPendingWitnesses()) {
+            isVerifying = true;
+            readLinearizable(_ -> isVerifying = false);
+        }
     }
 
     /** Returns whether the running processes have had the time to send a heartbeat. */
@@ -50,9 +80,20 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
         runGuarded(log::readLinearizable, callback);
     }
 
+    /** A command must not be committed to an outdated log, so a state that lacks a witness is refreshed first. */
     @Override
     public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
-        runGuarded(checked -> log.propose(command, checked), callback);
+        Runnable proposal = () -> runGuarded(checked -> log.propose(command, checked), callback);
+        if (hasPendingWitnesses()) {
+            readLinearizable(state -> state.ifPresentOrElse(_ -> proposal.run(), () -> callback.accept(state)));
+        } else {
+            proposal.run();
+        }
+    }
+
+    private boolean hasPendingWitnesses() {
+        pendingWitnesses.values().removeIf(this::containsWitness);
+        return !pendingWitnesses.isEmpty();
     }
 
     private void runGuarded(
@@ -61,21 +102,32 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
             environment.schedule(0, () -> callback.accept(Optional.empty()));
             return;
         }
-        long requiredSequence = witnessedSequence;
-        operation.accept(state -> {
-            if (state.isPresent() && state.get().sequence() < requiredSequence) {
-                environment.halt("The commit log ends at sequence="
-                        + state.get().sequence() + ", but another process has seen sequence=" + requiredSequence
-                        + ". " + CommitLog.ROLLBACK_ADVICE);
-            } else {
-                callback.accept(state);
-            }
-        });
+        var requiredWitnesses = new TreeMap<>(pendingWitnesses);
+        operation.accept(state -> requiredWitnesses.entrySet().stream()
+                .filter(entry -> state.isPresent() && !containsWitness(entry.getValue()))
+                .findFirst()
+                .ifPresentOrElse(entry -> haltProcess(entry.getKey(), entry.getValue()), () -> callback.accept(state)));
+    }
+
+    private void haltProcess(String processName, LogWitness witness) {
+        environment.halt("The commit log ends at sequence="
+                + log.getLocalState().sequence() + ", but lacks commits: " + processName + " has seen sequence="
+                + witness.sequence() + " and " + witness.position() + ". " + CommitLog.ROLLBACK_ADVICE);
     }
 
     @Override
     public ClusterState getLocalState() {
         return log.getLocalState();
+    }
+
+    @Override
+    public LogLineage getLocalLineage() {
+        return log.getLocalLineage();
+    }
+
+    @Override
+    public LogPosition getWitnessedPosition() {
+        return log.getWitnessedPosition();
     }
 
     @Override

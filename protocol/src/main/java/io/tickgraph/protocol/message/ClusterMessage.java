@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.message;
 
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
@@ -10,10 +11,10 @@ public sealed interface ClusterMessage extends Message {
     /**
      * From a worker to every coordinator.
      *
-     * @param witnessedSequence the highest commit-log sequence that the worker has seen
+     * @param witness how much of the commit log the worker has seen
      * @param intervalNanos the time until its next heartbeat
      */
-    record WorkerHeartbeat(NodeIdentity worker, WorkerCapacity capacity, long witnessedSequence, long intervalNanos)
+    record WorkerHeartbeat(NodeIdentity worker, WorkerCapacity capacity, LogWitness witness, long intervalNanos)
             implements ClusterMessage {}
 
     /**
@@ -25,7 +26,7 @@ public sealed interface ClusterMessage extends Message {
      * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
      */
     record HeartbeatReply(
-            long sequence,
+            LogWitness witness,
             List<Long> obsoleteRunIds,
             List<Long> suspendedRunIds,
             List<Long> activeRunIds,
@@ -34,6 +35,6 @@ public sealed interface ClusterMessage extends Message {
             implements ClusterMessage {}
 
     /** From a coordinator to every other. */
-    record CoordinatorHeartbeat(NodeIdentity coordinator, long sequence, int liveWorkerCount)
+    record CoordinatorHeartbeat(NodeIdentity coordinator, LogWitness witness, int liveWorkerCount)
             implements ClusterMessage {}
 }

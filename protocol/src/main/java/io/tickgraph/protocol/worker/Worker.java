@@ -7,6 +7,7 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.WorkerCapacity;
@@ -50,7 +51,7 @@ public final class Worker implements Node {
 
     private record DiskUsage(long freeBytes, Map<Long, Long> bytesByRun) {}
 
-    private record StoredState(List<Long> runIds, long witnessedSequence, long freeDiskBytes) {}
+    private record StoredState(List<Long> runIds, LogWitness witness, long freeDiskBytes) {}
 
     public Worker(Environment environment, Disk disk, Engine engine, WorkerSettings settings) {
         this.environment = environment;
@@ -90,7 +91,7 @@ public final class Worker implements Node {
         blobs.start(() -> environment.submit(
                 Environment.Lane.DISK,
                 () -> new StoredState(
-                        listNumbers(disk, RunFiles.RUNS_DIRECTORY), witness.readStoredSequence(), disk.getFreeBytes()),
+                        listNumbers(disk, RunFiles.RUNS_DIRECTORY), witness.readStoredWitness(), disk.getFreeBytes()),
                 this::finishStart,
                 failure -> environment.halt("Cannot read the data directory: " + failure)));
     }
@@ -98,7 +99,7 @@ public final class Worker implements Node {
     private void finishStart(StoredState stored) {
         isStarted = true;
         stored.runIds().forEach(this::getSlot);
-        witness.recordSequence(stored.witnessedSequence());
+        witness.recordWitness(stored.witness());
         freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
         measureDiskLater();
@@ -123,7 +124,7 @@ public final class Worker implements Node {
         } else if (message instanceof GenerationMessage.Request request && isStarted) {
             generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
-            witness.recordSequence(reply.sequence());
+            witness.recordWitness(reply.witness());
             heartbeatIntervalNanos = reply.intervalNanos();
 
             services.transfers().setSharingWorkerCount(reply.busyWorkerCount());
@@ -180,7 +181,7 @@ public final class Worker implements Node {
                 services.transfers().getWrittenBytes(),
                 usage);
         var heartbeat = new ClusterMessage.WorkerHeartbeat(
-                settings.identity(), capacity, witness.getSequence(), heartbeatIntervalNanos);
+                settings.identity(), capacity, witness.getWitness(), heartbeatIntervalNanos);
         settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));
         hasRuns = !usage.isEmpty();
         environment.schedule(heartbeatIntervalNanos, this::sendHeartbeats);

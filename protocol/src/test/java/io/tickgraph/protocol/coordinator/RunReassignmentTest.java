@@ -3,6 +3,7 @@ package io.tickgraph.protocol.coordinator;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.FakeServices;
@@ -62,11 +63,12 @@ class RunReassignmentTest {
         services.runFor(100 * MILLISECOND_NANOS);
         runServices
                 .directory()
-                .handleHeartbeat(
-                        new ClusterMessage.CoordinatorHeartbeat(StateFixture.COORDINATOR, 0, ownerWorkerCount));
+                .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(
+                        StateFixture.COORDINATOR, LogWitness.NONE, ownerWorkerCount));
         runServices
                 .directory()
-                .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(OTHER_COORDINATOR, 0, otherWorkerCount));
+                .handleHeartbeat(
+                        new ClusterMessage.CoordinatorHeartbeat(OTHER_COORDINATOR, LogWitness.NONE, otherWorkerCount));
         scheduler.advanceTimers(fixture.state);
         scheduler.scheduleRuns(fixture.state);
     }

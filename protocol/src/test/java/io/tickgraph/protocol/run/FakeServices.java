@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.TestEnvironment;
@@ -66,7 +67,7 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     public void sendHeartbeat(NodeIdentity worker) {
         var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
         directory.handleHeartbeat(
-                new ClusterMessage.WorkerHeartbeat(worker, capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
+                new ClusterMessage.WorkerHeartbeat(worker, capacity, LogWitness.NONE, Worker.HEARTBEAT_INTERVAL_NANOS));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.health.FailureDetector;
@@ -59,7 +60,7 @@ class WorkerPoolTest {
         runServices
                 .directory()
                 .handleHeartbeat(new ClusterMessage.WorkerHeartbeat(
-                        TestReports.createIdentity("d"), capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
+                        TestReports.createIdentity("d"), capacity, LogWitness.NONE, Worker.HEARTBEAT_INTERVAL_NANOS));
         assertFalse(pool.awaitsWorkers());
     }
 

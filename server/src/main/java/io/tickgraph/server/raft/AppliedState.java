@@ -1,11 +1,13 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.LogLineage;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.protocol.StateMachine;
 import io.tickgraph.storage.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -23,9 +25,12 @@ final class AppliedState<S, C> {
     private static final int MAX_RETAINED_BATCHES = 4096;
 
     private final StateMachine<S, C> stateMachine;
+    /** The latest position that this coordinator applied before its start. */
+    private final LogPosition storedWitness;
+
     private final Runnable onChange;
     private final Consumer<String> halt;
-    private final Deque<IndexedBytes> retainedBatches = new ArrayDeque<>();
+    private final Deque<LoggedBatch> retainedBatches = new ArrayDeque<>();
     private long retainedBytes;
     /** The index of the state that the first retained batch continues. */
     private long retainedAfterIndex = -1;
@@ -35,13 +40,14 @@ final class AppliedState<S, C> {
     /** The payload of one log entry. */
     record CommandBatch(List<byte[]> commands) {}
 
-    private record Version<S>(long index, S state) {}
+    private record Version<S>(LogLineage lineage, S state) {}
 
-    AppliedState(StateMachine<S, C> stateMachine, Runnable onChange, Consumer<String> halt) {
+    AppliedState(StateMachine<S, C> stateMachine, LogPosition storedWitness, Runnable onChange, Consumer<String> halt) {
+        this.storedWitness = storedWitness;
         this.stateMachine = stateMachine;
         this.onChange = onChange;
         this.halt = halt;
-        this.version = new Version<>(-1, stateMachine.createInitialState());
+        this.version = new Version<>(LogLineage.EMPTY, stateMachine.createInitialState());
     }
 
     S getState() {
@@ -50,14 +56,23 @@ final class AppliedState<S, C> {
 
     /** Returns the log index of the last applied batch, or -1. */
     long getIndex() {
-        return version.index();
+        return getLineage().lastIndex();
     }
 
-    synchronized void applyBatch(IndexedBytes batch) {
+    LogLineage getLineage() {
+        return version.lineage();
+    }
+
+    /** Returns the latest position that this coordinator knows to be committed. */
+    LogPosition getWitness() {
+        return storedWitness.selectLater(getLineage().getLastPosition());
+    }
+
+    synchronized void applyBatch(LoggedBatch batch) {
         if (batch.index() <= getIndex()) {
             return;
         }
-        advanceState(batch.index(), () -> {
+        advanceState(getLineage().appendEntry(batch.index(), batch.leaderId()), () -> {
             S state = getState();
             for (byte[] command : BATCH_CODEC.decode(batch.bytes()).commands()) {
                 state = stateMachine.apply(state, stateMachine.decodeCommand(command));
@@ -67,54 +82,51 @@ final class AppliedState<S, C> {
         retainedBatches.addLast(batch);
         retainedBytes += batch.bytes().length;
         while (retainedBytes > MAX_RETAINED_BYTES || retainedBatches.size() > MAX_RETAINED_BATCHES) {
-            IndexedBytes evicted = retainedBatches.removeFirst();
+            LoggedBatch evicted = retainedBatches.removeFirst();
             retainedBytes -= evicted.bytes().length;
             retainedAfterIndex = evicted.index();
         }
     }
 
-    synchronized void restoreState(IndexedBytes state) {
-        if (state.index() > getIndex()) {
-            advanceState(state.index(), () -> stateMachine.decodeState(state.bytes()));
+    synchronized void restoreState(EncodedState state) {
+        if (state.lineage().lastIndex() > getIndex()) {
+            advanceState(state.lineage(), () -> stateMachine.decodeState(state.bytes()));
             retainedBatches.clear();
             retainedBytes = 0;
-            retainedAfterIndex = state.index();
+            retainedAfterIndex = getIndex();
         }
     }
 
-    void applyUpdate(PeerReply.Update update) {
-        update.state().ifPresent(this::restoreState);
-        update.batches().forEach(this::applyBatch);
-    }
-
-    IndexedBytes encodeState() {
+    EncodedState encodeState() {
         Version<S> current = version;
-        return new IndexedBytes(current.index(), stateMachine.encodeState(current.state()));
+        return new EncodedState(current.lineage(), stateMachine.encodeState(current.state()));
     }
 
-    /** Returns what a copy at {@code index} lacks. */
-    PeerReply.Update createUpdateAfter(long index) {
-        synchronized (this) {
-            if (index >= retainedAfterIndex) {
-                List<IndexedBytes> newestFirst = retainedBatches.reversed().stream()
-                        .takeWhile(batch -> batch.index() > index)
-                        .toList();
-                return new PeerReply.Update(Optional.empty(), newestFirst.reversed());
-            }
-        }
-        return new PeerReply.Update(Optional.of(encodeState()), List.of());
+    /** Returns the batches that a copy at {@code index} lacks, or none if some of them are no longer retained. */
+    synchronized PeerReply.Update createUpdateAfter(long index) {
+        List<LoggedBatch> newestFirst = retainedBatches.reversed().stream()
+                .takeWhile(batch -> index >= retainedAfterIndex && batch.index() > index)
+                .toList();
+        return new PeerReply.Update(getIndex(), newestFirst.reversed());
     }
 
     synchronized void waitForIndexAbove(long index, Deadline deadline) throws InterruptedException {
         deadline.waitUntil(this, () -> getIndex() > index);
     }
 
-    private synchronized void advanceState(long index, Supplier<S> transition) {
+    private synchronized void advanceState(LogLineage lineage, Supplier<S> transition) {
+        LogPosition witness = getWitness();
+        if (lineage.contradictsPosition(witness)) {
+            String reason = "The commit log has another entry than " + witness
+                    + ", which this coordinator has applied. " + CommitLog.ROLLBACK_ADVICE;
+            halt.accept(reason);
+            throw new IllegalStateException(reason);
+        }
         try {
-            version = new Version<>(index, transition.get());
+            version = new Version<>(lineage, transition.get());
         } catch (RuntimeException exception) {
             LoggerFactory.getLogger(AppliedState.class).error("The state machine failed", exception);
-            halt.accept("Cannot apply the commit log at index=" + index + ": " + exception);
+            halt.accept("Cannot apply the commit log at index=" + lineage.lastIndex() + ": " + exception);
             throw exception;
         }
         notifyAll();

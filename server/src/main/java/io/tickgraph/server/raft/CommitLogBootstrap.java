@@ -5,9 +5,11 @@ import io.tickgraph.server.security.ClusterCredentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -47,18 +49,37 @@ public final class CommitLogBootstrap {
     }
 
     private boolean bootstrapVoters() throws IOException, InterruptedException {
-        if (fetchStatuses().stream().anyMatch(PeerReply.Status::hasLog)) {
+        List<PeerReply.Status> statuses = fetchStatuses();
+        if (statuses.stream().anyMatch(PeerReply.Status::hasLog)) {
             return false;
         }
-        List<String> memberIds = voterAddresses.keySet().stream()
-                .sorted()
-                .map(MemberIds::generateId)
-                .toList();
-        callAllVoters(new PeerRequest.Bootstrap(memberIds), PeerReply.Accepted.class);
-        while (!fetchStatuses().stream().allMatch(status -> status.hasLog() && status.hasLeaderContact())) {
+        Optional<String> lostLog = statuses.stream()
+                .flatMap(status -> status.findLostLog().stream())
+                .findFirst();
+        if (lostLog.isPresent()) {
+            throw new IOException("This cluster is not new, so nothing was changed: " + lostLog.get());
+        }
+        List<String> memberIds = List.of();
+        while (!statuses.stream().allMatch(status -> status.hasLog() && status.hasLeaderContact())) {
+            if (needsNewMembers(statuses, memberIds)) {
+                memberIds = voterAddresses.keySet().stream()
+                        .sorted()
+                        .map(MemberIds::generateId)
+                        .toList();
+                callAllVoters(new PeerRequest.Bootstrap(memberIds), PeerReply.Accepted.class);
+            }
             waitBeforeRetry("The voters elected no leader; check that they can reach each other's Raft ports");
+            statuses = fetchStatuses();
         }
         return true;
+    }
+
+    /** A member that stops before it has a log is deleted with its vote, so its id must not be used again. */
+    private static boolean needsNewMembers(List<PeerReply.Status> statuses, List<String> memberIds) {
+        long runningCount = statuses.stream()
+                .filter(status -> !Collections.disjoint(status.memberIds(), memberIds))
+                .count();
+        return 2 * runningCount <= statuses.size() && statuses.stream().noneMatch(PeerReply.Status::hasLog);
     }
 
     private List<PeerReply.Status> fetchStatuses() throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.raft.PeerRequest.RatisCall;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,6 +49,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final Semaphore wakeUps = new Semaphore(0);
     private final AtomicBoolean isHeartbeatRequested = new AtomicBoolean();
     private long sentCommitIndex = -1;
+    private boolean hasWarned;
 
     FollowerAppender(
             RaftServer.Division division, LeaderState state, FollowerInfo follower, Member member, RatisRpc rpc) {
@@ -62,12 +65,11 @@ final class FollowerAppender extends LogAppenderBase {
         getFollower().setAttemptedToInstallSnapshot();
         member.getQuorumTracker().addAppender(this);
         try {
-            boolean isReachable = true;
+            boolean isReachable = false;
             while (isRunning()) {
                 // A leader that cannot write stops its heartbeats, so that the others elect a new one. The status
                 // request avoids reading entries or a snapshot for a follower that is down.
-                isReachable =
-                        !member.isLogStalled() && (isReachable || rpc.isMemberRunning(followerId)) && tryReplicate();
+                isReachable = !member.isLogStalled() && (isReachable || mayReplicate()) && tryReplicate();
                 if (isReachable) {
                     waitForWork();
                 } else {
@@ -124,6 +126,29 @@ final class FollowerAppender extends LogAppenderBase {
                 return;
             }
         }
+    }
+
+    /** Returns whether the follower runs, and knows of no commit that this leader lacks and would overwrite. */
+    private boolean mayReplicate() {
+        LogPosition witness = rpc.fetchWitness(followerId).orElse(null);
+        try {
+            if (witness == null || member.containsPosition(witness)) {
+                return witness != null;
+            }
+        } catch (IOException | RuntimeException exception) {
+            LOGGER.debug("Cannot read the log up to {}", witness, exception);
+            return false;
+        }
+        member.recordMissingWitness(witness);
+        if (!hasWarned) {
+            hasWarned = true;
+            LOGGER.warn(
+                    "Not replicating to {}, which has applied {} that this log lacks. Either another leader has replaced this one, or: {}",
+                    followerId,
+                    witness,
+                    CommitLog.ROLLBACK_ADVICE);
+        }
+        return false;
     }
 
     private boolean tryReplicate() {

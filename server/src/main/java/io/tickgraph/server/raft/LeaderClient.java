@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.server.config.HostAndPort;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -8,7 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Sends requests to the leader. A request to a silent leader is repeated as soon as another voter leads. */
 final class LeaderClient {
@@ -17,6 +18,10 @@ final class LeaderClient {
     private final PeerCaller caller;
     private final PeerDirectory peers;
     private final ExecutorService executor;
+
+    interface ReplyHandler<R> {
+        void handleReply(HostAndPort leaderAddress, R reply) throws IOException;
+    }
 
     LeaderClient(PeerCaller caller, PeerDirectory peers, ExecutorService executor) {
         this.caller = caller;
@@ -27,10 +32,11 @@ final class LeaderClient {
     /**
      * Retries until {@code timeout}, then throws the last failure.
      *
+     * @param request called for each attempt
      * @param onReply runs for each reply, also for one that arrives after the timeout
      */
     <R extends PeerReply> R call(
-            PeerRequest.LeaderRequest request, Class<R> replyType, Duration timeout, Consumer<R> onReply)
+            Supplier<PeerRequest.LeaderRequest> request, Class<R> replyType, Duration timeout, ReplyHandler<R> onReply)
             throws IOException, InterruptedException {
         Deadline deadline = Deadline.after(timeout);
         var lastFailure = new IOException("No leader answered in " + timeout.toMillis() + " ms");
@@ -38,8 +44,8 @@ final class LeaderClient {
             Optional<PeerDirectory.Leader> leader = peers.findLeader();
             if (leader.isPresent()) {
                 Future<R> attempt = executor.submit(() -> {
-                    R reply = caller.call(leader.get().address(), request, replyType);
-                    onReply.accept(reply);
+                    R reply = caller.call(leader.get().address(), request.get(), replyType);
+                    onReply.handleReply(leader.get().address(), reply);
                     return reply;
                 });
                 try {

@@ -1,6 +1,7 @@
 package io.tickgraph.server.raft;
 
 import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,7 +29,7 @@ final class LeaderService {
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(500);
 
     private final RaftContext context;
-    private final ClientId clientId = ClientId.randomId();
+    private final ClientId clientId = LeaderIds.generateClientId();
 
     LeaderService(RaftContext context) {
         this.context = context;
@@ -36,24 +37,25 @@ final class LeaderService {
 
     PeerReply handleRequest(Member leader, PeerRequest.LeaderRequest request) throws IOException, InterruptedException {
         AppliedState<?, ?> state = context.appliedState();
+        for (LogPosition witness : List.of(request.witness(), state.getWitness(), leader.getMissingWitness())) {
+            checkHistory(leader, witness);
+        }
         return switch (request) {
-            case PeerRequest.Write(long appliedIndex, byte[] batch) -> {
-                checkHistory(leader, appliedIndex);
+            case PeerRequest.Write(LogPosition _, long appliedIndex, byte[] batch) -> {
                 appendBatch(leader, batch);
                 yield state.createUpdateAfter(appliedIndex);
             }
-            case PeerRequest.Read(long appliedIndex) -> {
-                checkHistory(leader, appliedIndex);
-                leader.waitUntilApplied(confirmCommitIndex(leader), Deadline.after(QUORUM_TIMEOUT));
+            case PeerRequest.Read(LogPosition _, long appliedIndex) -> {
+                applyCommittedEntries(leader);
                 yield state.createUpdateAfter(appliedIndex);
             }
-            case PeerRequest.Fetch(long appliedIndex) -> {
-                checkHistory(leader, appliedIndex);
+            case PeerRequest.Fetch(LogPosition _, long appliedIndex) -> {
                 state.waitForIndexAbove(appliedIndex, Deadline.after(FETCH_TIMEOUT));
                 yield state.createUpdateAfter(appliedIndex);
             }
-            case PeerRequest.GetVoters() -> new PeerReply.Voters(readVoterIds(leader));
-            case PeerRequest.ReplaceVoter(String memberId, HostAndPort address) -> {
+            case PeerRequest.GetState _ -> new PeerReply.State(state.encodeState());
+            case PeerRequest.GetVoters _ -> new PeerReply.Voters(readVoterIds(leader));
+            case PeerRequest.ReplaceVoter(LogPosition _, String memberId, HostAndPort address) -> {
                 startReplacement(leader, memberId, address);
                 yield new PeerReply.Accepted();
             }
@@ -80,16 +82,24 @@ final class LeaderService {
         return commitIndex;
     }
 
-    /** Halts a confirmed leader that lacks entries which the requester has applied: several disks were rolled back. */
-    private void checkHistory(Member leader, long appliedIndex) throws IOException, InterruptedException {
-        if (appliedIndex <= leader.getDivision().getRaftLog().getLastCommittedIndex()) {
+    private static void applyCommittedEntries(Member leader) throws IOException, InterruptedException {
+        leader.waitUntilApplied(confirmCommitIndex(leader), Deadline.after(QUORUM_TIMEOUT));
+    }
+
+    /** Halts a confirmed leader that lacks an entry which a coordinator has applied: several disks were rolled back. */
+    private void checkHistory(Member leader, LogPosition witness) throws IOException, InterruptedException {
+        AppliedState<?, ?> state = context.appliedState();
+        if (state.getLineage().containsPosition(witness)) {
             return;
         }
-        long commitIndex = confirmCommitIndex(leader);
-        if (appliedIndex > commitIndex) {
-            String reason = "The commit log ends at index=" + commitIndex + ", but a coordinator has applied index="
-                    + appliedIndex
-                    + ". " + CommitLog.ROLLBACK_ADVICE;
+        if (witness.index() <= leader.getDivision().getRaftLog().getLastCommittedIndex()) {
+            leader.waitUntilApplied(witness.index(), Deadline.after(QUORUM_TIMEOUT));
+        } else {
+            applyCommittedEntries(leader);
+        }
+        if (!state.getLineage().containsPosition(witness)) {
+            String reason = "The commit log ends at index=" + state.getIndex() + " and lacks " + witness
+                    + ", which a coordinator has applied. " + CommitLog.ROLLBACK_ADVICE;
             context.halt().accept(reason);
             throw new IOException(reason);
         }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +21,14 @@ import org.apache.ratis.util.FileUtils;
  * second exists during a replacement. Any thread may query; only {@link Membership} starts and stops members.
  */
 final class LocalMembers {
+    private static final String DELETED_SUFFIX = ".deleted";
+
     private final RaftContext context;
     private final Path directory;
     private final Map<String, Member> runningMembers = new ConcurrentHashMap<>();
     private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
+    /** The stored members of other process names. They never run and are never deleted. */
+    private final List<String> foreignIds = new ArrayList<>();
 
     LocalMembers(RaftContext context) throws IOException {
         this.context = context;
@@ -34,6 +39,10 @@ final class LocalMembers {
                 String memberId = entry.getFileName().toString();
                 if (MemberIds.belongsTo(memberId, context.settings().name())) {
                     retainIfNotEmpty(memberId);
+                } else if (memberId.endsWith(DELETED_SUFFIX)) {
+                    FileUtils.deleteFully(entry);
+                } else if (MemberIds.isMemberId(memberId) && hasLogFiles(entry)) {
+                    foreignIds.add(memberId);
                 }
             }
         }
@@ -64,7 +73,9 @@ final class LocalMembers {
                         .filter(Member::isLeader)
                         .mapToLong(Member::getTerm)
                         .max(),
-                context.peers().findLeader().map(PeerDirectory.Leader::address));
+                context.peers().findLeader().map(PeerDirectory.Leader::address),
+                context.appliedState().getWitness(),
+                foreignIds);
     }
 
     void createMember(String memberId, List<String> voterIds) throws IOException {
@@ -77,7 +88,12 @@ final class LocalMembers {
     }
 
     void recoverMember(String memberId) throws IOException {
-        registerMember(Member.recover(context, memberId));
+        try {
+            registerMember(Member.recover(context, memberId));
+        } catch (IOException exception) {
+            retainIfNotEmpty(memberId);
+            throw exception;
+        }
     }
 
     /** Restarts a running member, because Ratis reads its timeouts only at start. */
@@ -91,9 +107,14 @@ final class LocalMembers {
         retainIfNotEmpty(member.getId());
     }
 
-    /** Deletes the directory of a member that is not running. */
+    /** Deletes the directory of a member that is not running. A crash must not leave a part of it, which could vote. */
     void deleteMember(String memberId) throws IOException {
-        FileUtils.deleteFully(directory.resolve(memberId));
+        Path deletedDirectory = directory.resolve(memberId + DELETED_SUFFIX);
+        if (Files.exists(directory.resolve(memberId))) {
+            Files.move(directory.resolve(memberId), deletedDirectory);
+            PrivateFiles.syncPath(directory);
+        }
+        FileUtils.deleteFully(deletedDirectory);
         stoppedIds.remove(memberId);
     }
 

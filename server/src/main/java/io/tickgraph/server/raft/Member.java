@@ -1,5 +1,7 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.LogLineage;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.raft.PeerRequest.RatisCall;
 import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -45,9 +48,10 @@ final class Member implements AutoCloseable {
     private final ElectionBackoff electionBackoff;
     private final RatisStateMachine stateMachine;
     private final VoteFile voteFile;
+    private final TruncationMarker truncationMarker;
     private final VoteHandler votes = new VoteHandler(this);
     /** A candidate sends requests at least this often, unless a failed write has ended its election thread. */
-    private final Duration candidacyTimeout;
+    private final ObservedTimeout candidacyTimeout;
 
     private final QuorumTracker quorumTracker = new QuorumTracker();
     /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
@@ -57,7 +61,7 @@ final class Member implements AutoCloseable {
     private final RaftServer.Division division;
 
     private volatile boolean isStarted;
-    private volatile Deadline candidacyDeadline;
+    private volatile LogPosition missingWitness = LogPosition.NONE;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable LeaderContact leaderContact;
     /** The term and call id of the latest append. Guarded by {@link #replicationLock}, like {@link #syncedTerm}. */
@@ -103,16 +107,20 @@ final class Member implements AutoCloseable {
         this.context = context;
         this.id = id;
         this.electionBackoff = new ElectionBackoff(maxElectionTimeout);
-        candidacyTimeout = maxElectionTimeout.plus(LOG_STALL_TIMEOUT);
-        candidacyDeadline = Deadline.after(candidacyTimeout);
+        candidacyTimeout = new ObservedTimeout(maxElectionTimeout.plus(LOG_STALL_TIMEOUT), System::nanoTime);
         RaftSettings settings = context.settings();
         long clusterId = settings.credentials().clusterId();
         Path directory = settings.directory().resolve(id);
         PrivateFiles.createDirectory(directory);
         var groupId = RaftGroupId.valueOf(new UUID(0, clusterId));
         Path groupDirectory = directory.resolve(groupId.getUuid().toString());
-        StorageRepair.repairDirectory(groupDirectory, clusterId);
+        try {
+            StorageRepair.repairDirectory(groupDirectory, clusterId);
+        } catch (IOException exception) {
+            throw createStartFailure(id, exception);
+        }
         voteFile = new VoteFile(groupDirectory);
+        truncationMarker = new TruncationMarker(groupDirectory.resolve("current"));
         stateMachine = new RatisStateMachine(context.appliedState(), clusterId, this::recordFailure);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))
@@ -139,7 +147,7 @@ final class Member implements AutoCloseable {
             }
         } catch (IOException | RuntimeException exception) {
             close();
-            throw new IOException("Cannot start Raft member " + id + ": " + exception, exception);
+            throw createStartFailure(id, exception);
         }
         votes.closeCurrentTerm();
         isStarted = true;
@@ -180,13 +188,36 @@ final class Member implements AutoCloseable {
         return isLeader() || (contact != null && contact.isWithin(LEADER_CONTACT_TIMEOUT));
     }
 
+    /** Returns whether the applied state and the log that continues it have {@code position}. */
+    boolean containsPosition(LogPosition position) throws IOException {
+        RaftLog log = division.getRaftLog();
+        LogLineage lineage = context.appliedState().getLineage();
+        long endIndex = Math.min(position.index() + 1, log.getNextIndex());
+        for (long index = Math.max(lineage.lastIndex() + 1, log.getStartIndex()); index < endIndex; index++) {
+            LogEntryProto entry = log.get(index);
+            if (entry != null && entry.hasStateMachineLogEntry()) {
+                lineage = lineage.appendEntry(index, LeaderIds.computeLeaderId(entry));
+            }
+        }
+        return lineage.containsPosition(position);
+    }
+
+    /** Records a follower's witness that this log lacks, which {@link LeaderService} checks before it answers. */
+    void recordMissingWitness(LogPosition witness) {
+        missingWitness = witness;
+    }
+
+    LogPosition getMissingWitness() {
+        return missingWitness;
+    }
+
     boolean isReplicating() {
         return replicationLock.isLocked();
     }
 
     /** Must succeed before this member sends {@code request}. */
     void prepareVoteRequest(RequestVoteRequestProto request) throws IOException {
-        candidacyDeadline = Deadline.after(candidacyTimeout);
+        candidacyTimeout.restartTimer();
         if (!request.getPreVote()) {
             votes.checkCandidacy(request.getCandidateTerm());
             electionBackoff.recordCandidacy(request.getCandidateTerm());
@@ -230,9 +261,10 @@ final class Member implements AutoCloseable {
             return Optional.of("Ratis closed the server");
         }
         if (!division.getInfo().isCandidate()) {
-            candidacyDeadline = Deadline.after(candidacyTimeout);
-        } else if (failure == null && candidacyDeadline.isExpired()) {
-            return Optional.of("Its election has made no progress for " + candidacyTimeout.toMillis() + " ms");
+            candidacyTimeout.restartTimer();
+        } else if (failure == null && candidacyTimeout.pollExpiry()) {
+            return Optional.of("Its election has made no progress for "
+                    + candidacyTimeout.getTimeout().toMillis() + " ms");
         }
         return Optional.ofNullable(failure).map(Throwable::toString);
     }
@@ -285,7 +317,10 @@ final class Member implements AutoCloseable {
         try {
             checkUsable();
             if (call.method() == RatisCall.Method.INSTALL_SNAPSHOT) {
-                return SnapshotReceiver.installChunk(this, InstallSnapshotRequestProto.parseFrom(call.message()))
+                return SnapshotReceiver.installChunk(
+                                this,
+                                stateMachine.getSnapshotDirectoryMonitor(),
+                                InstallSnapshotRequestProto.parseFrom(call.message()))
                         .toByteArray();
             }
             var request = AppendEntriesRequestProto.parseFrom(call.message());
@@ -321,9 +356,13 @@ final class Member implements AutoCloseable {
             }
         });
         try {
-            Deadline deadline = Deadline.after(CLOSE_TIMEOUT);
+            var timeout = new ObservedTimeout(CLOSE_TIMEOUT, System::nanoTime);
             while (!thread.join(RatisProperties.MAX_ELECTION_TIMEOUT)) {
-                if (deadline.isExpired()) {
+                // A process without a voter still serves through the leader, and a restart would wait for the same
+                // disk.
+                if (DiskWaits.isAnyRatisThreadWaiting()) {
+                    timeout.skipInterval();
+                } else if (timeout.pollExpiry()) {
                     context.halt().accept("Raft member " + id + " did not stop in " + CLOSE_TIMEOUT.toSeconds() + " s");
                     return;
                 }
@@ -340,6 +379,10 @@ final class Member implements AutoCloseable {
         RaftLog log = division.getRaftLog();
         List<LogEntryProto> entries = request.getEntriesList();
         boolean mayTruncate = !entries.isEmpty() && entries.getFirst().getIndex() < log.getNextIndex();
+        OptionalLong conflictIndex = mayTruncate ? findConflictIndex(log, entries) : OptionalLong.empty();
+        if (conflictIndex.isPresent()) {
+            truncationMarker.createMarker(conflictIndex.getAsLong());
+        }
         if (mayTruncate) {
             // Ratis 3.2.2 forgets the configurations of a request that truncates the log. Repeating it restores them.
             submitAppend(request.toBuilder()
@@ -370,7 +413,20 @@ final class Member implements AutoCloseable {
             String leaderId = request.getServerRequest().getRequestorId().toStringUtf8();
             leaderContact = new LeaderContact(leaderId, System.nanoTime());
         }
+        if (conflictIndex.isPresent()) {
+            truncationMarker.deleteMarker();
+        }
         return reply.toByteArray();
+    }
+
+    private static OptionalLong findConflictIndex(RaftLog log, List<LogEntryProto> entries) {
+        return entries.stream()
+                .filter(entry -> {
+                    TermIndex stored = log.getTermIndex(entry.getIndex());
+                    return stored != null && stored.getTerm() != entry.getTerm();
+                })
+                .mapToLong(LogEntryProto::getIndex)
+                .findFirst();
     }
 
     /** Ratis never completes an append whose log writer has failed, and the leader would wait for it forever. */
@@ -386,6 +442,10 @@ final class Member implements AutoCloseable {
                 throw new IOException("Cannot append to the log: " + exception.getCause(), exception);
             }
         }
+    }
+
+    private static IOException createStartFailure(String id, Exception cause) {
+        return new IOException("Cannot start Raft member " + id + ": " + cause, cause);
     }
 
     private static void checkLogIsComplete(RaftLog log, @Nullable SnapshotInfo snapshot) throws IOException {

@@ -23,8 +23,12 @@ final class MemberIds {
         return memberId.substring(0, memberId.lastIndexOf('_'));
     }
 
+    static boolean isMemberId(String name) {
+        return FORMAT.matcher(name).matches();
+    }
+
     static boolean belongsTo(String memberId, String processName) {
-        return FORMAT.matcher(memberId).matches() && getProcessName(memberId).equals(processName);
+        return isMemberId(memberId) && getProcessName(memberId).equals(processName);
     }
 
     static String getVoterId(List<String> voterIds, String processName) throws IOException {

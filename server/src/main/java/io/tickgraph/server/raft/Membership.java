@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  *   <li>If the others have a leader, a new member copies the log and replaces the stored one in the configuration.
  *   <li>If they cannot form a quorum without this process, the stored member runs again, unless its log is empty or
  *       corrupt. With an even voter count, two majorities share two members, so one outdated log is harmless.
- *   <li>A directory is deleted only when a committed configuration excludes its member.
+ *   <li>A directory is deleted only when a committed configuration excludes its member, and the leader has all
+ *       that this process knows to be committed.
  *   <li>Only {@link #bootstrap} creates a configuration.
  * </ul>
  */
@@ -77,7 +78,9 @@ final class Membership {
         if (isRunning(ownId)) {
             return;
         }
-        if (isClosed || members.getStatus().hasLog()) {
+        if (isClosed
+                || members.getStatus().hasLog()
+                || members.getStatus().findLostLog().isPresent()) {
             throw new IOException(name + " already has a commit log");
         }
         for (Member member : members.getRunningMembers()) {
@@ -125,7 +128,11 @@ final class Membership {
 
     private void joinConfiguration(boolean mayJoin) throws IOException, InterruptedException {
         List<String> voterIds = leaderClient
-                .call(new PeerRequest.GetVoters(), PeerReply.Voters.class, CALL_TIMEOUT, _ -> {})
+                .call(
+                        () -> new PeerRequest.GetVoters(context.appliedState().getWitness()),
+                        PeerReply.Voters.class,
+                        CALL_TIMEOUT,
+                        (_, _) -> {})
                 .memberIds();
         boolean isVoter = voterIds.stream().anyMatch(this::isRunning);
         if (isVoter && joiningId != null) {
@@ -150,8 +157,10 @@ final class Membership {
             LOGGER.info("Copying the commit log as the new Raft member {}", joiningId);
         }
         var request = new PeerRequest.ReplaceVoter(
-                joiningId, context.settings().findOwnAddress().orElseThrow());
-        leaderClient.call(request, PeerReply.Accepted.class, CALL_TIMEOUT, _ -> {});
+                context.appliedState().getWitness(),
+                joiningId,
+                context.settings().findOwnAddress().orElseThrow());
+        leaderClient.call(() -> request, PeerReply.Accepted.class, CALL_TIMEOUT, (_, _) -> {});
         logWaitReason("the leader has not yet made " + joiningId + " a voter");
     }
 
@@ -173,14 +182,17 @@ final class Membership {
         Optional<List<PeerReply.Status>> statuses = context.peers().findOtherStatuses();
         List<PeerReply.Status> others = statuses.orElse(List.of());
         int majority = context.settings().voterAddresses().size() / 2 + 1;
-        long logCount = Stream.concat(others.stream(), Stream.of(members.getStatus()))
-                .filter(PeerReply.Status::hasLog)
-                .count();
-        logWaitReason(
-                logCount == 0
-                        ? "no reachable voter has a commit log. For a new cluster, run `tickgraph cluster bootstrap`"
-                        : "no leader; " + logCount + " reachable voters have a commit log, and a quorum is "
-                                + majority);
+        List<PeerReply.Status> reachable =
+                Stream.concat(others.stream(), Stream.of(members.getStatus())).toList();
+        long logCount = reachable.stream().filter(PeerReply.Status::hasLog).count();
+        String reason = logCount == 0
+                ? "no reachable voter has a commit log. For a new cluster, run `tickgraph cluster bootstrap`"
+                : "no leader; " + logCount + " reachable voters have a commit log, and a quorum is " + majority;
+        logWaitReason(reachable.stream()
+                .filter(_ -> logCount < majority)
+                .flatMap(status -> status.findLostLog().stream())
+                .findFirst()
+                .orElse(reason));
         if (statuses.isEmpty() || logCount < majority || others.stream().anyMatch(PeerReply.Status::hasLeaderContact)) {
             graceDeadline = Deadline.after(ELECTION_GRACE_PERIOD);
             return;

@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,10 +75,17 @@ final class PeerDirectory {
 
     /** Asks the member's process; blocks. */
     boolean isMemberRunning(String memberId) {
+        return fetchWitness(memberId).isPresent();
+    }
+
+    /** Returns the witness of the member's process, if it answers and runs that member; blocks. */
+    Optional<LogPosition> fetchWitness(String memberId) {
         try {
-            return fetchStatus(getAddress(memberId)).memberIds().contains(memberId);
+            return Optional.of(fetchStatus(getAddress(memberId)))
+                    .filter(status -> status.memberIds().contains(memberId))
+                    .map(PeerReply.Status::witness);
         } catch (IOException exception) {
-            return false;
+            return Optional.empty();
         }
     }
 

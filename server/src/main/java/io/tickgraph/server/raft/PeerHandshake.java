@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerHandshake {
     /** "TGRAFT" and the protocol version. */
-    private static final long MAGIC = 0x5447_5241_4654_0001L;
+    private static final long MAGIC = 0x5447_5241_4654_0002L;
 
     private static final int NONCE_BYTES = 16;
     private static final int PROOF_BYTES = 32;

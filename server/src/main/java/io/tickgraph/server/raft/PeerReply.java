@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,8 @@ sealed interface PeerReply {
      * @param hasLeaderContact whether it leads or has just accepted a leader's request
      * @param leaderTerm the term in which it leads, if it does
      * @param leaderAddress the address of the leader that it presumes
+     * @param witness the latest position that it knows to be committed
+     * @param foreignIds the members of other process names whose logs are on its disk
      */
     record Status(
             String name,
@@ -30,12 +33,33 @@ sealed interface PeerReply {
             boolean isVoting,
             boolean hasLeaderContact,
             OptionalLong leaderTerm,
-            Optional<HostAndPort> leaderAddress)
-            implements PeerReply {}
+            Optional<HostAndPort> leaderAddress,
+            LogPosition witness,
+            List<String> foreignIds)
+            implements PeerReply {
+        /** Describes the evidence that this cluster has a commit log although this process has none of its own. */
+        Optional<String> findLostLog() {
+            if (hasLog || (foreignIds.isEmpty() && witness.index() < 0)) {
+                return Optional.empty();
+            }
+            return Optional.of(
+                    foreignIds.isEmpty()
+                            ? name + " has applied the commit log up to index=" + witness.index()
+                                    + ", but its copy is missing"
+                            : name + " has the data directory of " + MemberIds.getProcessName(foreignIds.getFirst())
+                                    + ". Start each coordinator with its own data directory");
+        }
+    }
 
     /** The member ids of a committed configuration that is not a joint one. */
     record Voters(List<String> memberIds) implements PeerReply {}
 
-    /** Committed data that continues the requester's state without a gap: a whole state, or command batches. */
-    record Update(Optional<IndexedBytes> state, List<IndexedBytes> batches) implements PeerReply {}
+    /**
+     * Committed batches that continue the requester's state without a gap.
+     *
+     * @param index the leader's applied index. A requester that the batches leave below it needs the whole state
+     */
+    record Update(long index, List<LoggedBatch> batches) implements PeerReply {}
+
+    record State(EncodedState state) implements PeerReply {}
 }

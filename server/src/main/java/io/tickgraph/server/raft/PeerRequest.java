@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
 import java.util.List;
 import java.util.Map;
@@ -22,20 +23,26 @@ sealed interface PeerRequest {
     }
 
     /** A request that only the leader answers. {@code appliedIndex} is the position of the sender's state. */
-    sealed interface LeaderRequest extends PeerRequest {}
+    sealed interface LeaderRequest extends PeerRequest {
+        /** Returns the latest position that the sender knows to be committed. A leader that lacks it halts. */
+        LogPosition witness();
+    }
 
     /** Appends an encoded {@link AppliedState.CommandBatch}. The {@link PeerReply.Update} includes it. */
-    record Write(long appliedIndex, byte[] batch) implements LeaderRequest {}
+    record Write(LogPosition witness, long appliedIndex, byte[] batch) implements LeaderRequest {}
 
     /** The {@link PeerReply.Update} includes all entries that were committed before this request. */
-    record Read(long appliedIndex) implements LeaderRequest {}
+    record Read(LogPosition witness, long appliedIndex) implements LeaderRequest {}
 
     /** A long poll for a {@link PeerReply.Update}, by a coordinator that receives no Raft log. */
-    record Fetch(long appliedIndex) implements LeaderRequest {}
+    record Fetch(LogPosition witness, long appliedIndex) implements LeaderRequest {}
+
+    /** Answered by {@link PeerReply.State}. The leader serves one at a time, since a state may have hundreds of MiB. */
+    record GetState(LogPosition witness) implements LeaderRequest {}
 
     /** A linearizable read of the configuration, answered by {@link PeerReply.Voters}. */
-    record GetVoters() implements LeaderRequest {}
+    record GetVoters(LogPosition witness) implements LeaderRequest {}
 
     /** Starts replacing the voter that has the process name of {@code memberId}. */
-    record ReplaceVoter(String memberId, HostAndPort address) implements LeaderRequest {}
+    record ReplaceVoter(LogPosition witness, String memberId, HostAndPort address) implements LeaderRequest {}
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ final class PeerServer implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final Semaphore handshakePermits = new Semaphore(MAX_PENDING_HANDSHAKES);
+    /** Held until the reply is sent, so that the heap has one encoded state however slow the network is. */
+    private final ReentrantLock stateTransferLock = new ReentrantLock(true);
+
     private final Thread acceptThread;
 
     /** Answers requests; may block. An exception is sent to the client as a {@link PeerReply.Failure}. */
@@ -94,8 +98,7 @@ final class PeerServer implements AutoCloseable {
                 handshakePermits.release();
             }
             while (!listener.isClosed()) {
-                byte[] frame = connection.readFrame(IDLE_TIMEOUT, () -> {});
-                connection.writeFrame(computeReply(connection, frame));
+                answerRequest(connection, connection.readFrame(IDLE_TIMEOUT, () -> {}));
             }
         } catch (IOException | InterruptedException exception) {
             LOGGER.debug("Closed the connection from {}", socket.getRemoteSocketAddress(), exception);
@@ -104,17 +107,29 @@ final class PeerServer implements AutoCloseable {
         }
     }
 
-    private byte[] computeReply(PeerConnection connection, byte[] frame) throws InterruptedException {
+    private void answerRequest(PeerConnection connection, byte[] frame) throws IOException, InterruptedException {
         Future<?> keepalives = connection.startKeepalives();
         try {
-            return REPLY_CODEC.encode(handler.handleRequest(REQUEST_CODEC.decode(frame)));
-        } catch (IOException exception) {
-            return REPLY_CODEC.encode(new PeerReply.Failure(String.valueOf(exception.getMessage())));
-        } catch (RuntimeException exception) {
-            LOGGER.warn("A Raft request failed", exception);
-            return REPLY_CODEC.encode(new PeerReply.Failure(exception.toString()));
+            byte[] reply;
+            try {
+                PeerRequest request = REQUEST_CODEC.decode(frame);
+                if (request instanceof PeerRequest.GetState) {
+                    stateTransferLock.lockInterruptibly();
+                }
+                reply = REPLY_CODEC.encode(handler.handleRequest(request));
+            } catch (IOException exception) {
+                reply = REPLY_CODEC.encode(new PeerReply.Failure(String.valueOf(exception.getMessage())));
+            } catch (RuntimeException exception) {
+                LOGGER.warn("A Raft request failed", exception);
+                reply = REPLY_CODEC.encode(new PeerReply.Failure(exception.toString()));
+            } finally {
+                keepalives.cancel(false);
+            }
+            connection.writeFrame(reply);
         } finally {
-            keepalives.cancel(false);
+            if (stateTransferLock.isHeldByCurrentThread()) {
+                stateTransferLock.unlock();
+            }
         }
     }
 }

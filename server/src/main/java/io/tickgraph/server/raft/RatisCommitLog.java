@@ -1,6 +1,8 @@
 package io.tickgraph.server.raft;
 
 import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.LogLineage;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.protocol.StateMachine;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
     private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2500);
     private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WITNESS_INTERVAL = Duration.ofMillis(50);
 
     private final StateMachine<S, C> stateMachine;
     private final Executor callbackExecutor;
@@ -44,6 +48,8 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
     private final AppliedState<S, C> appliedState;
     private final ExecutorService callExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-call").daemon().factory());
+    private final WitnessFile witnessFile;
+    private final UpdateReceiver updateReceiver;
     private final PeerClient client;
     private final PeerDirectory peers;
     private final LeaderClient leaderClient;
@@ -85,17 +91,20 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         this.stateMachine = stateMachine;
         this.callbackExecutor = callbackExecutor;
         this.halt = halt;
-        appliedState = new AppliedState<>(stateMachine, this::scheduleListener, halt);
+        witnessFile = new WitnessFile(settings.directory());
+        appliedState = new AppliedState<>(stateMachine, witnessFile.getStoredPosition(), this::scheduleListener, halt);
         var handshake = new PeerHandshake(settings.credentials());
         client = new PeerClient(handshake);
         PeerCaller caller = callerDecorator.apply(client);
         peers = new PeerDirectory(settings, caller, callExecutor);
         leaderClient = new LeaderClient(caller, peers, callExecutor);
+        updateReceiver = new UpdateReceiver(appliedState, caller);
         var context = new RaftContext(settings, appliedState, caller, peers, halt);
         voter = settings.findOwnAddress().isPresent() ? new Voter(context, handshake, leaderClient) : null;
         startLoop("raft-propose", this::sendProposals);
         startLoop("raft-read", this::sendReads);
         startLoop("raft-fetch", this::fetchEntries);
+        startLoop("raft-witness", this::storeWitness);
         Voter localVoter = voter;
         if (localVoter != null) {
             startLoop("raft-membership", () -> {
@@ -113,6 +122,16 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
     @Override
     public S getLocalState() {
         return appliedState.getState();
+    }
+
+    @Override
+    public LogLineage getLocalLineage() {
+        return appliedState.getLineage();
+    }
+
+    @Override
+    public LogPosition getWitnessedPosition() {
+        return appliedState.getWitness();
     }
 
     @Override
@@ -145,6 +164,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         threads.forEach(Thread::interrupt);
         callExecutor.shutdownNow();
         client.close();
+        witnessFile.storePosition(appliedState.getWitness());
     }
 
     private void startLoop(String threadName, Step step) {
@@ -183,7 +203,8 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         }
         if (!commands.isEmpty()) {
             byte[] batch = AppliedState.BATCH_CODEC.encode(new AppliedState.CommandBatch(commands));
-            var request = new PeerRequest.Write(appliedState.getIndex(), batch);
+            Supplier<PeerRequest.LeaderRequest> request =
+                    () -> new PeerRequest.Write(appliedState.getWitness(), appliedState.getIndex(), batch);
             scheduleCallbacks(callbacks, tryUpdateState(request, REQUEST_TIMEOUT));
         }
     }
@@ -193,20 +214,32 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         var callbacks = new ArrayList<Consumer<Optional<S>>>();
         callbacks.add(reads.take());
         reads.drainTo(callbacks);
-        scheduleCallbacks(callbacks, tryUpdateState(new PeerRequest.Read(appliedState.getIndex()), REQUEST_TIMEOUT));
+        scheduleCallbacks(
+                callbacks,
+                tryUpdateState(
+                        () -> new PeerRequest.Read(appliedState.getWitness(), appliedState.getIndex()),
+                        REQUEST_TIMEOUT));
     }
 
     private void fetchEntries() throws InterruptedException {
         if (voter != null && (voter.hasLeaderContact() || peers.findLeader().isEmpty())) {
             Thread.sleep(POLL_INTERVAL);
         } else {
-            tryUpdateState(new PeerRequest.Fetch(appliedState.getIndex()), FETCH_TIMEOUT);
+            tryUpdateState(
+                    () -> new PeerRequest.Fetch(appliedState.getWitness(), appliedState.getIndex()), FETCH_TIMEOUT);
         }
     }
 
-    private boolean tryUpdateState(PeerRequest.LeaderRequest request, Duration timeout) throws InterruptedException {
+    private void storeWitness() throws InterruptedException {
+        appliedState.waitForIndexAbove(witnessFile.getStoredPosition().index(), Deadline.after(FETCH_TIMEOUT));
+        witnessFile.storePosition(appliedState.getWitness());
+        Thread.sleep(WITNESS_INTERVAL);
+    }
+
+    private boolean tryUpdateState(Supplier<PeerRequest.LeaderRequest> request, Duration timeout)
+            throws InterruptedException {
         try {
-            leaderClient.call(request, PeerReply.Update.class, timeout, appliedState::applyUpdate);
+            leaderClient.call(request, PeerReply.Update.class, timeout, updateReceiver::applyUpdate);
             return true;
         } catch (IOException exception) {
             LOGGER.debug("A request to the leader failed", exception);

@@ -1,11 +1,13 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.raft.PeerRequest.RatisCall;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -55,8 +57,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         return ((PeerReply.RatisReply) reply).message();
     }
 
-    boolean isMemberRunning(String memberId) {
-        return peers.isMemberRunning(memberId);
+    Optional<LogPosition> fetchWitness(String memberId) {
+        return peers.fetchWitness(memberId);
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,6 +42,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final long clusterId;
     private final Consumer<Throwable> onStorageFailure;
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final Object snapshotDirectoryMonitor = new Object();
     private final Object progressMonitor = new Object();
     private volatile @Nullable Path logDirectory;
     private volatile @Nullable SnapshotInfo latestSnapshot;
@@ -78,12 +78,8 @@ final class RatisStateMachine extends BaseStateMachine {
         getLifeCycle().transition(LifeCycle.State.STARTING);
         SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
         if (snapshot != null) {
-            // Ratis syncs neither a received snapshot nor the rename of its directory.
             Path file = snapshot.getFile().getPath();
-            Path snapshotDirectory = file.resolveSibling("");
-            for (Path path : List.of(file, snapshotDirectory, snapshotDirectory.resolveSibling(""))) {
-                PrivateFiles.syncPath(path);
-            }
+            SnapshotFile.syncWithDirectories(file);
             SnapshotFile content = SnapshotFile.readFrom(file, clusterId);
             appliedState.restoreState(content.state());
             configuration = content.configuration();
@@ -114,10 +110,10 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        byte[] batch = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        appliedState.applyBatch(new IndexedBytes(entry.getIndex(), batch));
+        LoggedBatch batch = LoggedBatch.fromEntry(entry);
+        appliedState.applyBatch(batch);
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
-        bytesSinceSnapshot += batch.length;
+        bytesSinceSnapshot += batch.bytes().length;
         entriesSinceSnapshot++;
         if (bytesSinceSnapshot > 2 * snapshotBytes
                 && (bytesSinceSnapshot > MIN_SNAPSHOT_INTERVAL_BYTES
@@ -159,6 +155,17 @@ final class RatisStateMachine extends BaseStateMachine {
     /** The state may be ahead of this member's applied index. It is committed, and replay skips what it includes. */
     @Override
     public long takeSnapshot() throws IOException {
+        synchronized (snapshotDirectoryMonitor) {
+            return writeSnapshot();
+        }
+    }
+
+    /** Returns the monitor to hold while a received snapshot replaces the directory in which this member writes its own. */
+    Object getSnapshotDirectoryMonitor() {
+        return snapshotDirectoryMonitor;
+    }
+
+    private long writeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
         Path file = snapshots
                 .getSnapshotFile(position.getTerm(), position.getIndex())

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Installs the chunks of a leader's snapshot in one member. The caller serializes them with the member's appends. */
 final class SnapshotReceiver {
@@ -18,7 +19,8 @@ final class SnapshotReceiver {
 
     private SnapshotReceiver() {}
 
-    static InstallSnapshotReplyProto installChunk(Member member, InstallSnapshotRequestProto request)
+    static InstallSnapshotReplyProto installChunk(
+            Member member, Object snapshotDirectoryMonitor, InstallSnapshotRequestProto request)
             throws IOException, InterruptedException {
         RaftServer.Division division = member.getDivision();
         long index = request.getSnapshotChunk().getTermIndex().getIndex();
@@ -38,9 +40,19 @@ final class SnapshotReceiver {
             return reply;
         }
         syncTree(transferDirectory);
-        reply = division.getRaftServer().installSnapshot(createEmptySuccessor(request));
+        synchronized (snapshotDirectoryMonitor) {
+            reply = division.getRaftServer().installSnapshot(createEmptySuccessor(request));
+        }
         if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
             throw new IOException("The snapshot at index=" + index + " was not installed: " + reply.getResult());
+        }
+        TermIndex storedEntry = division.getRaftLog().getTermIndex(index);
+        if (storedEntry != null
+                && storedEntry.getTerm()
+                        != request.getSnapshotChunk().getTermIndex().getTerm()) {
+            // Ratis keeps such a log, and would replicate its uncommitted entries as a leader. SegmentRepair deletes
+            // it.
+            throw new IOException("The log has the entry " + storedEntry + ", which contradicts the received snapshot");
         }
         member.syncVote();
         // Loading syncs the renamed directory and verifies the snapshot.

@@ -8,24 +8,25 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 
-/** Repairs what a crash or a full disk can leave in a member's directory, before Ratis opens it. */
+/** Repairs what a crash or a disk error can leave in a member's directory and makes it durable, before Ratis opens it. */
 final class StorageRepair {
-    private static final Pattern OPEN_SEGMENT_NAME = Pattern.compile("log_inprogress_\\d+");
-
     private StorageRepair() {}
 
     static void repairDirectory(Path groupDirectory, long clusterId) throws IOException {
-        new VoteFile(groupDirectory).restoreIfEmpty();
-        removeIncompleteSnapshots(groupDirectory);
-        restoreConfiguration(groupDirectory, clusterId);
-        for (Path segment : listFiles(groupDirectory.resolve("current"), OPEN_SEGMENT_NAME.asMatchPredicate())) {
-            OpenSegment.truncateTornWrite(segment);
+        Path logDirectory = groupDirectory.resolve("current");
+        if (!Files.isDirectory(logDirectory)) {
+            return;
         }
+        deleteEntries(logDirectory, name -> name.startsWith(".") && name.endsWith(".tmp"));
+        new VoteFile(groupDirectory).restoreVote();
+        removeIncompleteSnapshots(groupDirectory);
+        SegmentRepair.repairSegments(logDirectory, restoreSnapshot(groupDirectory, clusterId));
     }
 
     static void deleteEntries(Path directory, Predicate<String> nameFilter) throws IOException {
@@ -53,26 +54,29 @@ final class StorageRepair {
     /**
      * Ratis ignores a failed write of its configuration file, which may therefore be empty or outdated. It gets the
      * voters of the latest snapshot instead, and finds later ones in the log.
+     *
+     * @return the last entry of that snapshot, which is then verified and durable, or index -1
      */
-    private static void restoreConfiguration(Path groupDirectory, long clusterId) throws IOException {
+    private static TermIndex restoreSnapshot(Path groupDirectory, long clusterId) throws IOException {
         Path configurationFile = groupDirectory.resolve("current", "raft-meta.conf");
         Optional<Path> snapshot =
                 listFiles(groupDirectory.resolve("sm"), SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())
                         .stream()
                         .max(Comparator.comparing(
                                 file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())));
-        if (snapshot.isPresent()) {
-            Files.write(
-                    configurationFile,
-                    SnapshotFile.readFrom(snapshot.get(), clusterId)
-                            .configuration()
-                            .toByteArray());
-        } else {
+        if (snapshot.isEmpty()) {
             Files.deleteIfExists(configurationFile);
+            return TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX);
         }
+        Path file = snapshot.get();
+        Files.write(
+                configurationFile,
+                SnapshotFile.readFrom(file, clusterId).configuration().toByteArray());
+        SnapshotFile.syncWithDirectories(file);
+        return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
     }
 
-    private static List<Path> listFiles(Path directory, Predicate<String> nameFilter) throws IOException {
+    static List<Path> listFiles(Path directory, Predicate<String> nameFilter) throws IOException {
         if (!Files.isDirectory(directory)) {
             return List.of();
         }

@@ -43,6 +43,18 @@ public record ClusterCredentials(
         return CertificateAuthority.generate().issueCredentials(coordinatorHosts);
     }
 
+    /** Returns new secrets for the data directories of this cluster id. */
+    public ClusterCredentials regenerateSecrets(Collection<String> coordinatorHosts) {
+        ClusterCredentials other = generate(coordinatorHosts);
+        return new ClusterCredentials(
+                clusterId,
+                other.apiToken,
+                other.peerSecret,
+                other.caCertificatePem,
+                other.processCertificatePem,
+                other.processKeyPem);
+    }
+
     /** Compares {@code token} with the API token in constant time. */
     public boolean matchesApiToken(String token) {
         return MessageDigest.isEqual(token.getBytes(UTF_8), apiToken.getBytes(UTF_8));

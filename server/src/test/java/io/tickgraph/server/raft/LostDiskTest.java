@@ -3,8 +3,10 @@ package io.tickgraph.server.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators that return with an outdated, empty or corrupt disk lose no acknowledged entry. */
 class LostDiskTest {
@@ -96,6 +99,81 @@ class LostDiskTest {
             assertEquals(Optional.empty(), cluster.read("observer"));
             cluster.stop("observer", "B", "C", "D");
             cluster.haltReasons.clear();
+        }
+    }
+
+    /** With {@code isNeededForQuorum}, the current voter starts its stored member instead of replacing it. */
+    @ParameterizedTest(name = "isNeededForQuorum={0}")
+    @ValueSource(booleans = {false, true})
+    void currentVoterKeepsItsLogBesideAHistoryThatHasOvertakenIt(boolean isNeededForQuorum) throws Exception {
+        try (var cluster = createClusterWithLaggingC()) {
+            cluster.stop("observer");
+            cluster.restoreDisk("B");
+            cluster.restoreDisk("D");
+            cluster.start("B", "C", "D");
+            for (long value = 1000; value < 1150; value++) {
+                long newValue = value;
+                TestCluster.waitUntil(
+                        "a commit", () -> cluster.propose("B", newValue).isPresent());
+            }
+            List<Path> snapshots = cluster.findFiles("A", "snapshot.");
+            if (isNeededForQuorum) {
+                cluster.stop("B", "C", "D");
+                cluster.start("B", "C", "A");
+                cluster.assertUnavailable("B");
+                cluster.stop("A", "B", "C");
+            } else {
+                cluster.start("A");
+                TestCluster.waitUntil("the leader halts", () -> !cluster.haltReasons.isEmpty());
+                assertEquals(Optional.empty(), cluster.read("A"));
+                cluster.stop("A", "B", "C", "D");
+            }
+            cluster.haltReasons.clear();
+
+            assertTrue(snapshots.stream().allMatch(Files::exists), "snapshots=" + snapshots);
+        }
+    }
+
+    /** Expected to fail: see journal/bug-known-k1-two-outdated-coordinators.md. */
+    @Test
+    void outdatedVotersWithoutAWitnessLoseNoCommit() throws Exception {
+        try (var cluster = createClusterWithLaggingC()) {
+            cluster.stop("observer");
+            cluster.restoreDisk("B");
+            cluster.restoreDisk("D");
+            cluster.start("B", "C", "D");
+            cluster.waitForLeader();
+
+            AssertionError failure = assertThrows(AssertionError.class, () -> cluster.assertAllValuesPresent("B"));
+            assertTrue(String.valueOf(failure.getMessage()).startsWith("state of B"), failure.getMessage());
+        }
+    }
+
+    @Test
+    void bootstrapRefusesExchangedDirectories() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 2)) {
+            cluster.stop("A", "B");
+            Files.move(directory.resolve("A"), directory.resolve("moved"));
+            Files.move(directory.resolve("B"), directory.resolve("A"));
+            Files.move(directory.resolve("moved"), directory.resolve("B"));
+            cluster.start("A", "B");
+
+            String message = String.valueOf(
+                    assertThrows(IOException.class, cluster::bootstrap).getMessage());
+
+            assertTrue(message.contains("has the data directory of"), message);
+        }
+    }
+
+    @Test
+    void bootstrapRefusesAVoterThatHasSeenCommits() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 1)) {
+            cluster.commitValues("A", 1);
+            cluster.stop("A");
+            FileUtils.deleteFully(cluster.getDirectory("A"));
+            cluster.start("A");
+
+            assertThrows(IOException.class, cluster::bootstrap);
         }
     }
 

@@ -6,15 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.LogLineage;
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.security.ClusterCredentials;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -197,6 +201,89 @@ class MemberTest {
         assertTrue(closer.join(Duration.ofSeconds(30)), "the member did not stop");
     }
 
+    @Test
+    void marksATruncationUntilItIsComplete() throws Exception {
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            appendConfiguration(member, 1, 2, 1, "uncommitted");
+            var marker = new TruncationMarker(member.getDivision()
+                    .getRaftStorage()
+                    .getStorageDir()
+                    .getCurrentDir()
+                    .toPath());
+            var append = new FutureTask<>(() -> {
+                appendConfiguration(member, 2, 1, 1, "replacement");
+                return true;
+            });
+            // The monitor holds Ratis before the truncation.
+            synchronized (member.getDivision()) {
+                Thread.ofPlatform().daemon().start(append);
+                TestCluster.waitUntil(
+                        "the marker exists", () -> marker.findIndex().orElse(-1) == 1);
+            }
+
+            assertTrue(append.get());
+            assertTrue(marker.findIndex().isEmpty());
+        }
+    }
+
+    @Test
+    void discardsALogThatContradictsAReceivedSnapshot() throws Exception {
+        try (Member member = createPassiveMember()) {
+            for (int index = 0; index <= 4; index++) {
+                appendConfiguration(member, 1, index + 1, index, "first");
+            }
+
+            assertThrows(IOException.class, () -> sendSnapshot(member, 2, 3));
+        }
+        try (Member member = Member.recover(createContext(), FOLLOWER_ID)) {
+            assertEquals(4, member.getDivision().getRaftLog().getNextIndex());
+        }
+    }
+
+    @Test
+    void installsNoSnapshotWhileItWritesItsOwn() throws Exception {
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            var installation = new FutureTask<>(() -> {
+                sendSnapshot(member, 1, 9);
+                return true;
+            });
+            synchronized (((RatisStateMachine) member.getDivision().getStateMachine()).getSnapshotDirectoryMonitor()) {
+                assertFalse(Thread.ofPlatform().daemon().start(installation).join(Duration.ofSeconds(1)));
+            }
+
+            assertTrue(installation.get());
+            assertEquals(10, member.getDivision().getRaftLog().getNextIndex());
+        }
+    }
+
+    private void sendSnapshot(Member member, long term, long index) throws Exception {
+        LogEntryProto configuration = member.getDivision().getRaftLog().get(0);
+        Path file = directory.resolve("sent-snapshot");
+        new SnapshotFile(configuration, new EncodedState(LogLineage.EMPTY, new byte[0]))
+                .writeTo(file, credentials.clusterId());
+        byte[] content = Files.readAllBytes(file);
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(member, "leader-" + term).setCallId(100))
+                .setLeaderTerm(term)
+                .setLastRaftConfigurationLogEntryProto(configuration);
+        request.getSnapshotChunkBuilder()
+                .setRequestId("whole")
+                .setTermIndex(TermIndex.valueOf(term, index).toProto())
+                .setDone(true)
+                .addFileChunksBuilder()
+                .setFilename("sm/snapshot." + term + "_" + index)
+                .setData(ByteString.copyFrom(content))
+                .setFileDigest(
+                        ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(content)))
+                .setDone(true);
+        member.handleCall(new PeerRequest.RatisCall(
+                FOLLOWER_ID,
+                PeerRequest.RatisCall.Method.INSTALL_SNAPSHOT,
+                request.build().toByteArray()));
+    }
+
     private static void sendFirstSnapshotChunk(Member member, int callId) throws Exception {
         var request = InstallSnapshotRequestProto.newBuilder()
                 .setServerRequest(createHeader(member, "leader-1").setCallId(callId))
@@ -225,7 +312,7 @@ class MemberTest {
         return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
     }
 
-    private static RaftRpcRequestProto.Builder createHeader(Member member, String senderId) {
+    static RaftRpcRequestProto.Builder createHeader(Member member, String senderId) {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8(senderId))
                 .setReplyId(ByteString.copyFromUtf8(FOLLOWER_ID))
@@ -238,12 +325,16 @@ class MemberTest {
     }
 
     private RaftContext createContext() {
+        return createContext(directory, credentials);
+    }
+
+    static RaftContext createContext(Path directory, ClusterCredentials credentials) {
         var settings = new RaftSettings("A", "127.0.0.1", Map.of(), directory, credentials, 32);
         PeerCaller caller = (_, _, _, _) -> {
             throw new IOException("This test has no peers");
         };
         Consumer<String> halt = Assertions::fail;
-        var state = new AppliedState<>(new ValueListMachine(), () -> {}, halt);
+        var state = new AppliedState<>(new ValueListMachine(), LogPosition.NONE, () -> {}, halt);
         var peers = new PeerDirectory(settings, caller, Runnable::run);
         return new RaftContext(settings, state, caller, peers, halt);
     }

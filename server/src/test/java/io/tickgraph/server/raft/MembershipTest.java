@@ -3,6 +3,7 @@ package io.tickgraph.server.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.tickgraph.protocol.LogPosition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,8 @@ class MembershipTest {
             String follower = leader.equals("A") ? "B" : "A";
             String oldId = cluster.waitUntilVoting(follower);
             cluster.stop(follower);
-            var request = new PeerRequest.ReplaceVoter(MemberIds.generateId(follower), cluster.getAddress(follower));
+            var request = new PeerRequest.ReplaceVoter(
+                    LogPosition.NONE, MemberIds.generateId(follower), cluster.getAddress(follower));
             cluster.callVoter(leader, request, PeerReply.Accepted.class);
             cluster.start(follower);
             // The commits keep the leader busy.

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
 import io.tickgraph.server.config.PortBlock;
 import io.tickgraph.server.security.ClusterCredentials;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,6 +44,8 @@ final class TestCluster implements AutoCloseable {
     final Set<String> isolatedNames = ConcurrentHashMap.newKeySet();
     final List<String> haltReasons = new CopyOnWriteArrayList<>();
     int snapshotIntervalEntries = SNAPSHOT_INTERVAL_ENTRIES;
+    final AtomicInteger stateTransferCount = new AtomicInteger();
+    volatile Duration stateTransferDelay = Duration.ZERO;
     volatile Duration voteDelay = Duration.ZERO;
     /** Whether the append that makes its receiver a voter is lost. */
     volatile boolean dropsAdmissions;
@@ -92,6 +96,7 @@ final class TestCluster implements AutoCloseable {
 
     void start(String... names) throws IOException {
         for (String name : names) {
+            Files.createDirectories(directory.resolve(name));
             var settings = new RaftSettings(
                     name, "127.0.0.1", addresses, getDirectory(name), credentials, snapshotIntervalEntries);
             logs.put(
@@ -179,11 +184,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     Path getDirectory(String name) {
-        return directory.resolve(name);
+        return directory.resolve(name).resolve("commit-log");
     }
 
     List<Path> findFiles(String name, String fileNamePrefix) throws IOException {
-        try (Stream<Path> files = Files.walk(getDirectory(name))) {
+        try (Stream<Path> files = Files.walk(directory.resolve(name))) {
             return files.filter(file -> file.getFileName().toString().startsWith(fileNamePrefix))
                     .sorted()
                     .toList();
@@ -191,20 +196,20 @@ final class TestCluster implements AutoCloseable {
     }
 
     void wipeDisk(String name) throws IOException {
-        FileUtils.deleteFully(getDirectory(name));
+        FileUtils.deleteFully(directory.resolve(name));
     }
 
     void backUpDisk(String name) throws IOException {
-        Path backup = getDirectory(name + ".backup");
+        Path backup = directory.resolve(name + ".backup");
         FileUtils.deleteFully(backup);
         for (Path file : findFiles(name, "")) {
-            Files.copy(file, backup.resolve(getDirectory(name).relativize(file)));
+            Files.copy(file, backup.resolve(directory.resolve(name).relativize(file)));
         }
     }
 
     void restoreDisk(String name) throws IOException {
         wipeDisk(name);
-        Files.move(getDirectory(name + ".backup"), getDirectory(name));
+        Files.move(directory.resolve(name + ".backup"), directory.resolve(name));
     }
 
     @Override
@@ -240,7 +245,7 @@ final class TestCluster implements AutoCloseable {
 
     List<String> fetchVoterIds(String name) {
         try {
-            return callVoter(name, new PeerRequest.GetVoters(), PeerReply.Voters.class)
+            return callVoter(name, new PeerRequest.GetVoters(LogPosition.NONE), PeerReply.Voters.class)
                     .memberIds();
         } catch (IOException exception) {
             return List.of();
@@ -268,6 +273,10 @@ final class TestCluster implements AutoCloseable {
                     && call.method() == PeerRequest.RatisCall.Method.REQUEST_VOTE
                     && !RequestVoteRequestProto.parseFrom(call.message()).getPreVote()) {
                 delayCall(voteDelay);
+            }
+            if (reply instanceof PeerReply.State) {
+                stateTransferCount.incrementAndGet();
+                delayCall(stateTransferDelay);
             }
             return reply;
         };
