@@ -3,8 +3,11 @@ package io.tickgraph.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +111,9 @@ public record ModelDefinition(
      */
     public void checkForkOf(ModelDefinition parent) {
         checkTablesOf(parent);
+        if (scenarioVersion > ScenarioHistory.THIRD_VERSION) {
+            checkColumnMeanings(parent);
+        }
         checkPrefix("state fields", parent.fields, fields);
         checkPrefix("timers", parent.timers, timers);
         checkPrefix("signal types", parent.describeSignalFormats(), describeSignalFormats());
@@ -131,6 +137,37 @@ public record ModelDefinition(
                         "A fork must keep the columns of the output table '" + name + "', or give it another name");
             }
         });
+        // A stored fork may differ from its own ancestors, and must remain forkable.
+        if (parent.scenarioVersion > ScenarioHistory.THIRD_VERSION) {
+            checkColumnMeanings(parent);
+        }
+    }
+
+    /** Refuses the changes under which the values of the shared ticks would give other rows. */
+    private void checkColumnMeanings(ModelDefinition ancestor) {
+        Set<String> gaugeNames = ancestor.counters.stream()
+                .filter(Counter::gauge)
+                .map(Counter::name)
+                .collect(Collectors.toSet());
+        for (Counter counter : counters) {
+            if (!counter.gauge() && gaugeNames.contains(counter.name())) {
+                throw new InvalidInputException("A fork cannot redefine the gauge '" + counter.name()
+                        + "' as a count of events. Give the new column another name");
+            }
+        }
+        for (CounterTable table : counterTables) {
+            if (ancestor.counterTables.stream()
+                    .anyMatch(other ->
+                            other.name().equals(table.name()) && !other.period().equals(table.period()))) {
+                throw new InvalidInputException("A fork must keep the period of the output table '" + table.name()
+                        + "', or give it another name");
+            }
+        }
+        if (!Objects.equals(calendar, ancestor.calendar)) {
+            throw new InvalidInputException(
+                    "A fork must keep the calendar of its parent, which gives the column 'date': expected "
+                            + ancestor.calendar + ", found " + calendar);
+        }
     }
 
     /** Describes what determines the encoding of signals in transit. */

@@ -25,6 +25,7 @@ public record ScenarioHistory(int version, List<Ancestor> ancestors) {
     /**
      * The {@code [model]} table under which the ticks after the previous ancestor's, up to {@code lastTick}, ran.
      *
+     * @param parameters its {@link Parameter#getHistory} has the version of those ticks, in which 3 may stand for an earlier one
      * @param seed the seed of those ticks; empty for that of the scenario itself
      */
     public record Ancestor(int lastTick, Parameter parameters, OptionalLong seed) {

@@ -81,7 +81,7 @@ record CaseRule(
                                 waiting));
     }
 
-    private static @Nullable Field declareWaitingField(Configuration configuration, InterventionEntry entry) {
+    static @Nullable Field declareWaitingField(Configuration configuration, InterventionEntry entry) {
         if (!entry.table().get(CAPACITY_KEY).isPresent()) {
             return null;
         }

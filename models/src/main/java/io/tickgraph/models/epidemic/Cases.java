@@ -9,11 +9,11 @@ import java.util.List;
 final class Cases {
     private Cases() {}
 
-    /** The definition covers all stages, since a fork's transition list includes the rows of its ancestors. */
+    /** Up to scenario version 3, the definition covers all stages. */
     static CaseDefinition defineCases(Stage stage) {
         var infectedStates = new LinkedHashSet<String>();
         var progressions = new LinkedHashSet<CaseDefinition.Progression>();
-        for (Stage ancestor : stage.listLineage()) {
+        for (Stage ancestor : stage.hasFourthVersion() ? List.of(stage) : stage.listLineage()) {
             List<String> states = ancestor.disease().states();
             BitSet infected = findInfectedStates(ancestor.disease());
             infected.stream().mapToObj(states::get).forEach(infectedStates::add);

@@ -44,7 +44,7 @@ final class EffectChecks {
     }
 
     /** Returns a superset of the states that people are in before {@code tick}. */
-    private static BitSet findOccupiedStates(Stage stage, int tick) {
+    static BitSet findOccupiedStates(Stage stage, int tick) {
         var changes = new StateGraph();
         var contactStates = new BitSet();
         for (Stage ancestor : stage.listLineage()) {

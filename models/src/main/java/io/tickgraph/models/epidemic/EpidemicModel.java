@@ -33,6 +33,7 @@ public final class EpidemicModel implements Model {
         }
         EpidemicProgram program = declareProgram(configuration, testing);
         EffectChecks.checkScenario(configuration);
+        ForkRules.checkFork(stage);
         ExpectedTraffic.declareTraffic(builder, stage, program.demography() != null);
         return program;
     }
@@ -79,7 +80,7 @@ public final class EpidemicModel implements Model {
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
-                Progression.declareProgression(builder, disease, fields, variants),
+                Progression.declareProgression(builder, stage, fields, variants),
                 Infection.declareInfection(builder, stage, contagion, fields, trial, function),
                 ScheduledEvents.declareEvents(configuration),
                 CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
@@ -87,6 +88,7 @@ public final class EpidemicModel implements Model {
                 transitions,
                 Activations.declareTable(configuration),
                 Demography.parseDemography(configuration),
-                FilterValues.declareChecks(configuration));
+                FilterValues.declareChecks(configuration),
+                InheritedFields.findFields(configuration, variants, testing));
     }
 }

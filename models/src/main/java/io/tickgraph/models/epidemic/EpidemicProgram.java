@@ -21,7 +21,8 @@ record EpidemicProgram(
         @Nullable RowTable transitions,
         @Nullable Activations activations,
         @Nullable Demography demography,
-        FilterValues filterValues)
+        FilterValues filterValues,
+        @Nullable InheritedFields inheritedFields)
         implements BlockProgram {
     @Override
     public void initializeBlock(VertexBlock block) {
@@ -76,6 +77,9 @@ record EpidemicProgram(
         Columns.visitVertices(block, this::checkScenario);
         infection.checkSusceptibility(block);
         progression.adaptToFork(block, states);
+        if (inheritedFields != null) {
+            inheritedFields.adaptToFork(block, states);
+        }
         infection.contagion().resetSignals(block, states);
         for (int row = 0; row < block.getRowCount(); row++) {
             int state = (int) states[row];

@@ -11,15 +11,18 @@ record Progression(
         TransitionTable table,
         RandomStream branchStream,
         RandomStream dwellStream,
-        @Nullable Variants variants) {
+        @Nullable Variants variants,
+        @Nullable InheritedBranches inheritedBranches) {
     static Progression declareProgression(
-            ModelBuilder builder, Disease disease, PersonFields fields, @Nullable Variants variants) {
+            ModelBuilder builder, Stage stage, PersonFields fields, @Nullable Variants variants) {
+        Branches[] branchesByState = Branches.groupByState(stage.disease());
         return new Progression(
                 fields,
-                new TransitionTable(Branches.groupByState(disease)),
+                new TransitionTable(branchesByState),
                 builder.addRandomStream("branch"),
                 builder.addRandomStream("dwell"),
-                variants);
+                variants,
+                InheritedBranches.mapBranches(stage, branchesByState));
     }
 
     void scheduleExits(VertexBlock block, long[] states) {
@@ -48,8 +51,11 @@ record Progression(
         return changes;
     }
 
-    /** Draws a new exit if the fork removed the scheduled branch or gave a terminal state a transition. */
+    /** Converts the drawn branches, and draws a new exit if the fork made a state terminal or gave such a state a transition. */
     void adaptToFork(VertexBlock block, long[] states) {
+        if (inheritedBranches != null) {
+            convertBranches(block, states, inheritedBranches);
+        }
         long[] exitTicks = block.readTimers(fields.exitTick());
         long[] branches = block.readLongs(fields.branch());
         long[] conditions = block.createColumn();
@@ -59,6 +65,20 @@ record Progression(
         VertexBlock unscheduled = block.selectRows(conditions);
         unscheduled.writeLongs(fields.branch(), unscheduled.createColumn());
         scheduleExits(unscheduled, unscheduled.gatherColumn(states));
+    }
+
+    /** A person whose transition the fork removed draws another, and keeps the exit tick. */
+    private void convertBranches(VertexBlock block, long[] states, InheritedBranches inherited) {
+        long[] branches = block.readLongs(fields.branch());
+        long[] conditions = block.createColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            int branch = inherited.convertBranch((int) states[row], (int) branches[row]);
+            conditions[row] = branch == InheritedBranches.REMOVED && table.countBranches((int) states[row]) > 1 ? 1 : 0;
+            branches[row] = Math.max(0, branch);
+        }
+        VertexBlock removed = block.selectRows(conditions);
+        removed.scatterColumn(drawBranches(removed, removed.gatherColumn(states)), branches);
+        block.writeLongs(fields.branch(), branches);
     }
 
     private long[] drawBranches(VertexBlock block, long[] states) {

@@ -56,7 +56,7 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
         return entries;
     }
 
-    private static String describeSeed(Parameter table) {
+    static String describeSeed(Parameter table) {
         return Parameters.describeKeys(
                 table,
                 "state",

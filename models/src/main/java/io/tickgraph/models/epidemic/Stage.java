@@ -63,4 +63,9 @@ record Stage(
                 ? parent.findChangeTick(property)
                 : firstTick;
     }
+
+    /** Returns whether this stage, which may be an ancestor, has the rules of scenario version 4. */
+    boolean hasFourthVersion() {
+        return model.getHistory().version() > ScenarioHistory.THIRD_VERSION;
+    }
 }

@@ -49,12 +49,17 @@ final class StateGraph {
 
     /** Returns {@code initialStates} and the states to which a sequence of changes leads from them. */
     BitSet findReachable(IntStream initialStates) {
+        return findReachable(initialStates, new BitSet());
+    }
+
+    /** Like {@link #findReachable(IntStream)}, without the changes that enter one of {@code excludedStates}. */
+    BitSet findReachable(IntStream initialStates, BitSet excludedStates) {
         var reached = new BitSet();
         initialStates.forEach(reached::set);
         for (int count = 0; count < reached.cardinality(); ) {
             count = reached.cardinality();
             for (Change change : changes) {
-                if (!reached.get(change.to) && reached.intersects(change.from)) {
+                if (!reached.get(change.to) && !excludedStates.get(change.to) && reached.intersects(change.from)) {
                     reached.set(change.to);
                 }
             }

@@ -185,8 +185,14 @@ record Variants(
                 counting.countEvent(beginning.getVertex(row), all[(int) rowNumbers[row] - 1].infections);
             }
         }
-        VertexBlock ending = Columns.selectFlagged(block, susceptibleFlags, states);
-        replaceVariants(ending, variantField, ending.createColumn());
+        endInfections(Columns.selectFlagged(block, susceptibleFlags, states));
+    }
+
+    /** Starts the immunity of the rows that have a variant. */
+    void endInfections(VertexBlock block) {
+        if (variantField != null) {
+            replaceVariants(block, variantField, block.createColumn());
+        }
     }
 
     private void replaceVariants(VertexBlock block, Field field, long[] numbers) {

@@ -61,8 +61,8 @@ public final class OutputTables implements AutoCloseable {
         schema.counterTables()
                 .forEach(table -> tablesByName.put(table.name(), new CounterResultTable(table, selection.lastTick())));
         findTransitions(lineage)
-                .ifPresent(table ->
-                        tablesByName.putIfAbsent(ReproductionTable.NAME, new ReproductionTable(table, vertexCount)));
+                .ifPresent(lists ->
+                        tablesByName.putIfAbsent(ReproductionTable.NAME, new ReproductionTable(lists, vertexCount)));
         try {
             for (var entry : tablesByName.entrySet()) {
                 if (selection.containsTable(entry.getKey())) {
@@ -169,13 +169,13 @@ public final class OutputTables implements AutoCloseable {
     }
 
     /** Rt can be derived only if every ancestor recorded the transition list. */
-    private static Optional<RowTable> findTransitions(List<? extends ResultSchema> lineage) {
+    private static Optional<List<RowTable>> findTransitions(List<? extends ResultSchema> lineage) {
         List<RowTable> transitions = lineage.stream()
                 .flatMap(schema -> schema.rowTables().stream())
                 .filter(table -> table.name().equals(ReproductionTable.SOURCE_NAME))
                 .toList();
         return transitions.size() == lineage.size() && transitions.getLast().cases() != null
-                ? Optional.of(transitions.getLast())
+                ? Optional.of(transitions)
                 : Optional.empty();
     }
 

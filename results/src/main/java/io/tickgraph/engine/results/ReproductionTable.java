@@ -9,13 +9,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. A
- * {@link CaseDefinition} selects the cases, and each infection counts for the infector's latest case in an earlier tick.
+ * The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. The
+ * {@link CaseDefinition} of each tick's scenario selects its cases, and each infection counts for the infector's latest case in an earlier tick.
  */
 final class ReproductionTable implements ResultTable {
     static final String NAME = "rt";
@@ -31,7 +33,10 @@ final class ReproductionTable implements ResultTable {
     private final char[] sourceNumbers;
 
     /** By state index, a bit per source number: whether a change from that source to the state starts a case. */
-    private final long[][] caseStartBits;
+    private final Map<CaseDefinition, long[][]> caseStartBitsByDefinition = new HashMap<>();
+
+    /** Applies to the rows of an ancestor that defined no cases. */
+    private final CaseDefinition ownCases;
 
     /** Temporary values of some rows of one chunk. */
     private final long[] selected = new long[RowList.CHUNK_ROW_COUNT];
@@ -41,10 +46,15 @@ final class ReproductionTable implements ResultTable {
     private final LongArrayList caseCounts = new LongArrayList();
     private final LongArrayList secondaryCaseCounts = new LongArrayList();
 
-    ReproductionTable(RowTable transitions, long personCount) {
-        CaseDefinition cases = Objects.requireNonNull(transitions.cases());
-        List<String> states = transitions.columns().getFirst().labels();
-        List<String> sources = cases.progressions().stream()
+    /** @param lineage the transition lists of a fork's ancestors, then the run's own */
+    ReproductionTable(List<RowTable> lineage, long personCount) {
+        ownCases = Objects.requireNonNull(lineage.getLast().cases());
+        List<String> states = lineage.getLast().columns().getFirst().labels();
+        List<CaseDefinition> definitions = lineage.stream()
+                .flatMap(table -> Stream.ofNullable(table.cases()))
+                .toList();
+        List<String> sources = definitions.stream()
+                .flatMap(cases -> cases.progressions().stream())
                 .map(CaseDefinition.Progression::from)
                 .distinct()
                 .toList();
@@ -53,12 +63,19 @@ final class ReproductionTable implements ResultTable {
         }
         people = new PersonCases(personCount);
         sourceNumbers = new char[1 + states.size()];
+        for (int state = 0; state < states.size(); state++) {
+            sourceNumbers[getStateIndex(state)] = (char) (sources.indexOf(states.get(state)) + 1);
+        }
+        definitions.forEach(cases ->
+                caseStartBitsByDefinition.computeIfAbsent(cases, _ -> tabulateCaseStarts(cases, states, sources)));
+    }
+
+    private static long[][] tabulateCaseStarts(CaseDefinition cases, List<String> states, List<String> sources) {
         int wordCount = sources.size() / Long.SIZE + 1;
-        caseStartBits = new long[1 + states.size()][];
+        long[][] caseStartBits = new long[1 + states.size()][];
         Arrays.fill(caseStartBits, new long[wordCount]);
         for (int state = 0; state < states.size(); state++) {
             String label = states.get(state);
-            sourceNumbers[getStateIndex(state)] = (char) (sources.indexOf(label) + 1);
             if (cases.infectedStates().contains(label)) {
                 var numbers = new BitSet();
                 numbers.set(0, sources.size() + 1);
@@ -68,6 +85,7 @@ final class ReproductionTable implements ResultTable {
                 caseStartBits[getStateIndex(state)] = Arrays.copyOf(numbers.toLongArray(), wordCount);
             }
         }
+        return caseStartBits;
     }
 
     @Override
@@ -102,9 +120,12 @@ final class ReproductionTable implements ResultTable {
         for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
             countSecondaryCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
         }
+        long[][] caseStartBits = Objects.requireNonNull(
+                caseStartBitsByDefinition.get(Objects.requireNonNullElse(rows.getCases(), ownCases)));
         long caseCount = 0;
         for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
-            caseCount += recordCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
+            caseCount +=
+                    recordCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength(), caseStartBits);
         }
         if (caseCount > 0) {
             ticks.add(tick);
@@ -146,7 +167,7 @@ final class ReproductionTable implements ResultTable {
     }
 
     /** Returns the number of rows that start a case. */
-    private int recordCases(long[] values, int valueCount, int rowLength) {
+    private int recordCases(long[] values, int valueCount, int rowLength, long[][] caseStartBits) {
         int caseCount = 0;
         for (int offset = 0; offset < valueCount; offset += rowLength) {
             long person = people.addPerson(values[offset + ID_COLUMN]);

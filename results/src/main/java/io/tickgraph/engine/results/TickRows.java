@@ -5,7 +5,6 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.IdDictionary;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TickRows implements OutputSink {
     private final Set<String> requiredNames;
     private final Map<String, RowList> rowsByName = new HashMap<>();
-    private final Set<String> rowTableNames = new HashSet<>();
+    private final Map<String, RowTable> rowTablesByName = new HashMap<>();
 
     // Rows arrive in long sequences of one table.
     private String currentName = "";
@@ -31,7 +30,7 @@ final class TickRows implements OutputSink {
     @Override
     public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
         if (switchTable(table.name(), 1 + values.length)) {
-            rowTableNames.add(table.name());
+            rowTablesByName.put(table.name(), table);
         }
         if (currentRows != null) {
             currentRows.appendValue(vertexId);
@@ -50,7 +49,11 @@ final class TickRows implements OutputSink {
 
     /** Returns the tables that have rows by name, with those of row tables in the order of their files. */
     Map<String, RowList> sortRows(IdDictionary ids) {
-        rowsByName.replaceAll((name, rows) -> rowTableNames.contains(name) ? rows.sortByVertexId(ids) : rows);
+        rowTablesByName.forEach((name, table) -> rowsByName.computeIfPresent(name, (_, rows) -> {
+            RowList sorted = rows.sortByVertexId(ids);
+            sorted.setCases(table.cases());
+            return sorted;
+        }));
         return rowsByName;
     }
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * The stored form of a {@link ScenarioHistory}. In JSON, an ancestor has only the keys of {@code [model]} that differ
  * from the next scenario of the lineage, with null for a key that it lacks. It has a {@code seed} only if that differs
- * too.
+ * too, and likewise a {@code format_version} if the next scenario has version 4 or later.
  */
 record StoredHistory(int version, List<Ancestor> ancestors) {
     static final StoredHistory NEW_RUN = new StoredHistory(ScenarioHistory.CURRENT_VERSION, List.of());
@@ -18,7 +18,7 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
     private static final String ANCESTORS_KEY = "ancestors";
     private static final String SEED_KEY = "seed";
 
-    record Ancestor(int lastTick, Node.Table model, long seed) {}
+    record Ancestor(int lastTick, Node.Table model, long seed, int version) {}
 
     static StoredHistory readHistory(Node.Table root) {
         var stored = new TrackedParameter(root);
@@ -32,14 +32,18 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         if (root.entries().get(ANCESTORS_KEY) instanceof Node.Array entries) {
             Node.Table model = getModel(root);
             long seed = readSeed(root, 0);
+            int ancestorVersion = (int) version;
             for (Node entry : entries.elements().reversed()) {
                 var keys = new TreeMap<>(model.entries());
                 keys.putAll(getModel(entry).entries());
                 keys.values().removeIf(node -> node instanceof Node.Scalar scalar && scalar.value() == null);
                 model = new Node.Table(keys, entry.location());
                 seed = readSeed(entry, seed);
+                var ancestor = new TrackedParameter(entry);
+                ancestorVersion = ancestor.get(VERSION_KEY)
+                        .asIntIn(ScenarioHistory.FIRST_VERSION, NEW_RUN.version, ancestorVersion);
                 ancestors.addFirst(new Ancestor(
-                        new TrackedParameter(entry).get("last_tick").asIntIn(0, Scenario.MAX_TICK_COUNT), model, seed));
+                        ancestor.get("last_tick").asIntIn(0, Scenario.MAX_TICK_COUNT), model, seed, ancestorVersion));
             }
         }
         return new StoredHistory((int) version, ancestors);
@@ -54,16 +58,21 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         var entries = new ArrayList<Node>();
         Node.Table successor = getModel(root);
         long successorSeed = readSeed(root, 0);
+        int successorVersion = version;
         for (Ancestor ancestor : ancestors.reversed()) {
             Node.Table entry = Node.Table.createEmpty(location)
                     .withEntry("last_tick", new Node.Scalar((long) ancestor.lastTick, location))
                     .withEntry("model", computeDifference(ancestor.model, successor));
+            if (successorVersion > ScenarioHistory.THIRD_VERSION && ancestor.version != successorVersion) {
+                entry = entry.withEntry(VERSION_KEY, new Node.Scalar((long) ancestor.version, location));
+            }
             entries.addFirst(
                     ancestor.seed == successorSeed
                             ? entry
                             : entry.withEntry(SEED_KEY, new Node.Scalar(ancestor.seed, location)));
             successor = ancestor.model;
             successorSeed = ancestor.seed;
+            successorVersion = ancestor.version;
         }
         Node.Table versioned = root.withEntry(VERSION_KEY, new Node.Scalar((long) version, location));
         return entries.isEmpty() ? versioned : versioned.withEntry(ANCESTORS_KEY, new Node.Array(entries, location));
@@ -72,7 +81,7 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
     /** Returns the history of a fork at {@code tick} of the scenario {@code root}, which has this history. */
     StoredHistory createFork(int forkVersion, Node.Table root, int tick) {
         var extended = new ArrayList<>(ancestors);
-        extended.add(new Ancestor(tick, getModel(root), readSeed(root, 0)));
+        extended.add(new Ancestor(tick, getModel(root), readSeed(root, 0), version));
         return new StoredHistory(forkVersion, extended);
     }
 
@@ -82,8 +91,9 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
                 ancestors.stream()
                         .map(ancestor -> new ScenarioHistory.Ancestor(
                                 ancestor.lastTick,
-                                new TrackedParameter(Node.Table.createEmpty("").withEntry("model", ancestor.model))
-                                        .get("model"),
+                                TrackedParameter.createModelTable(
+                                        Node.Table.createEmpty("").withEntry("model", ancestor.model),
+                                        new ScenarioHistory(ancestor.version, List.of())),
                                 OptionalLong.of(ancestor.seed)))
                         .toList());
     }
