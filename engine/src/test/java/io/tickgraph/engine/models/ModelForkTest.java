@@ -67,7 +67,7 @@ class ModelForkTest extends ModelTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            states.5='D'                    | found Field[index=0, name=state, type=UINT8, labels=[S, E, I, R, V, D], holdsVertexId=false]
+            states.5='D'                    | a fork must keep the states of its parent, [S, E, I, R, V]
             outputs.counts.0.counters='E'   | must keep the columns of the output table 'counts_by_sex'
             outputs.counts.1={by='age'}     | cannot add the gauge S by [age]
             seeds.1={tick=14, state='I', count=1} | cannot add or change a seed of tick 14

@@ -2,6 +2,7 @@ package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
@@ -117,7 +118,7 @@ final class OutputRecorder implements OutputSink {
         var fields =
                 new ArrayList<String>(table.idColumnName().isEmpty() ? List.of() : List.of(Long.toString(vertexId)));
         for (int index = 0; index < table.columns().size(); index++) {
-            fields.add(formatValue(table.columns().get(index).labels(), values[index]));
+            fields.add(formatValue(table.columns().get(index).labels(), convertToFileValues(table, values)[index]));
         }
         fields.removeIf(String::isEmpty);
         assertTrue(current.rows().add(table.name() + fields), "duplicate row " + fields);
@@ -133,6 +134,13 @@ final class OutputRecorder implements OutputSink {
             (counter.gauge() ? groupedGauges : current.counts())
                     .merge(counter.name() + group, deltas[index], Long::sum);
         }
+    }
+
+    /** Returns the {@code values} of a row as the file of {@code table} has them. */
+    static long[] convertToFileValues(RowTable table, long[] values) {
+        return table.cases() != null && values[1] == CaseDefinition.SEED_INFECTOR_ID
+                ? new long[] {values[0], -1}
+                : values;
     }
 
     private static String formatValue(List<String> labels, long value) {

@@ -1,15 +1,19 @@
 package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.models.RunHashes.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +33,12 @@ final class ReleaseScenariosTest {
 
     /** Each scenario is executed as a stored run, and those with an id that is a multiple of this also as a new run. */
     private static final int NEW_RUN_INTERVAL = 3;
+
+    /** A new run of these does not count the tests, doses or isolations of people who die in the same tick. */
+    private static final Set<Integer> IDS_WITH_CORRECTED_COUNTERS = Set.of(39, 54, 66, 69, 108);
+
+    private static final Map<Integer, String> NEW_RUN_REFUSALS_BY_ID =
+            Map.of(204, "'repeat = true'", 1002, "cannot add the contact states");
 
     private static List<PinnedScenario> scenarios = List.of();
 
@@ -53,9 +63,17 @@ final class ReleaseScenariosTest {
         scenario.graph().writeGraph(directory);
         assertHashes(row, scenario, scenario.computeHashes(scenario.parseAsStoredRuns(), directory), Kind.values());
         // A new run may have further validations, which change its globals.
-        if (scenario.id() % NEW_RUN_INTERVAL == 0) {
+        String expectedRefusal = NEW_RUN_REFUSALS_BY_ID.get(scenario.id());
+        if (expectedRefusal != null) {
+            var error = assertThrows(
+                    InvalidInputException.class, () -> scenario.computeHashes(scenario.parseAsNewRuns(), directory));
+            assertTrue(error.toString().contains(expectedRefusal), error.toString());
+        } else if (scenario.id() % NEW_RUN_INTERVAL == 0) {
             RunHashes hashes = scenario.computeHashes(scenario.parseAsNewRuns(), directory);
-            assertHashes(row, scenario, hashes, Kind.DIGESTS, Kind.COUNTERS, Kind.TABLES);
+            assertHashes(row, scenario, hashes, Kind.DIGESTS, Kind.TABLES);
+            if (!IDS_WITH_CORRECTED_COUNTERS.contains(scenario.id())) {
+                assertHashes(row, scenario, hashes, Kind.COUNTERS);
+            }
         }
     }
 

@@ -73,7 +73,12 @@ final class RunHashes implements ExecutorInterceptor, OutputSink {
 
     @Override
     public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
-        addValues(Kind.TABLES, tick, table.name().hashCode(), vertexId, hashValues(values));
+        addValues(
+                Kind.TABLES,
+                tick,
+                table.name().hashCode(),
+                vertexId,
+                hashValues(OutputRecorder.convertToFileValues(table, values)));
     }
 
     /** Is linear in {@code deltas}, so it does not depend on how they are split over shards. */

@@ -114,10 +114,10 @@ class ScenarioTest {
     }
 
     @Test
-    void inlinesReferencedJsonAndIgnoresItsUnusedKeys() throws IOException {
+    void inlinesReferencedJsonAndIgnoresItsAnnotations() throws IOException {
         Path disease = Files.writeString(directory.resolve("disease.json"), """
                 {"ann:label": null, "initialState": "S", "transmissibility": 1.0, "transitions": [],
-                 "transmissions": [], "states": [{"id": "S", "infectivity": 0, "susceptibility": 1, "note": 1}]}
+                 "transmissions": [], "states": [{"id": "S", "infectivity": 0, "susceptibility": 1, "ann:note": 1}]}
                 """);
         Path file = Files.writeString(
                 directory.resolve("s.toml"),
@@ -146,7 +146,58 @@ class ScenarioTest {
                 () -> loadModel(scenario));
         assertRefused(
                 "Did you mean 'layers'?", () -> loadModel(Scenario.parseJson(scenario.toJson(), "submitted scenario")));
-        assertDoesNotThrow(() -> loadModel(Scenario.parseJson(scenario.toJson())));
+        assertDoesNotThrow(() -> loadModel(convertToThirdVersion(scenario)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            interventions | {"type": "closure", "ends_at": 5}            | unknown key 'model.interventions[0].ends_at'
+            schedules     | {"weekdays": {}, "series_file": "other.csv"} | cannot refer to another file
+            """)
+    void refusesUnreadKeyOfReferencedFileUnlessInherited(String key, String table, String expectedMessage)
+            throws IOException {
+        Scenario scenario = readWithFile(key, table);
+        assertRefused(expectedMessage, () -> loadModel(scenario));
+
+        Scenario stored = convertToThirdVersion(scenario);
+        assertDoesNotThrow(() -> loadModel(submitFork(stored, "model." + key + ".0.start=3")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, strat", "4, strat", "3, by", "4, by"})
+    void refusesUnreadOverrideOfForkWithinReferencedFile(int parentVersion, String key) throws IOException {
+        Scenario scenario = readWithFile("schedules", "{\"weekdays\": {}}");
+        Scenario parent = parentVersion == ScenarioHistory.THIRD_VERSION ? convertToThirdVersion(scenario) : scenario;
+        assertRefused(key + "'", () -> loadModel(submitFork(parent, "model.schedules.0." + key + "=3")));
+    }
+
+    @Test
+    void inlinesFileOfOverrideWithinReferencedFile() throws IOException {
+        Files.writeString(directory.resolve("series.csv"), "tick,factor\n0,0.125");
+        Scenario fork =
+                submitFork(readWithFile("schedules", "{\"weekdays\": {}}"), "model.schedules.0.series_file=series.csv");
+        assertTrue(fork.toJson().contains("0,0.125"), fork.toJson());
+        loadModel(fork);
+    }
+
+    private Scenario readWithFile(String key, String table) throws IOException {
+        Files.writeString(directory.resolve("list.json"), "[" + table + "]");
+        return Scenario.readFile(
+                Files.writeString(directory.resolve("s.toml"), EPIDEMIC + key + "_file = 'list.json'"), List.of());
+    }
+
+    /** Returns the fork as a coordinator validates it, without the location of {@code override}. */
+    private Scenario submitFork(Scenario parent, String override) {
+        return Scenario.parseJson(
+                parent.asNewRun()
+                        .withOverrides(List.of(override), directory)
+                        .asForkOf(parent, 1)
+                        .toJson(),
+                "submitted scenario");
+    }
+
+    private static Scenario convertToThirdVersion(Scenario scenario) {
+        return Scenario.parseJson(scenario.toJson().replaceFirst("\"format_version\":[0-9]+", "\"format_version\":3"));
     }
 
     @Test

@@ -42,7 +42,35 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
         for (int index = 0; index < rows.size(); index++) {
             probabilities.put(ages.get(index), isAbridged ? convertToAnnual(index) : getProbability(index));
         }
+        double lastWidth = findLastWidth();
+        if (lastWidth > 0) {
+            double probability = getProbability(rows.size() - 1);
+            probabilities.put(
+                    ages.getLast(),
+                    !isAbridged && lastWidth == 1 ? probability : computeAnnualProbability(probability, lastWidth));
+        }
         return probabilities;
+    }
+
+    /** Returns the years that the last row's {@code n} gives its {@code qx}; no positive number if it gives none. */
+    private double findLastWidth() {
+        Stage stage = table.configuration().stage();
+        int tableTick = stage.findChangeTick(model -> Parameters.describeKeys(model.get("demography"), "life_table"));
+        int widthColumn = table.findOptionalColumn("n");
+        // In a table of single years, a column of that name may have another meaning.
+        boolean hasWidths = widthColumn >= 0
+                && IntStream.range(0, rows.size() - 1)
+                        .allMatch(index ->
+                                getWidth(index) > 1 || rows.get(index).getNumber(widthColumn) == getWidth(index));
+        if (!stage.hasFourthVersionIn(tableTick) || !hasWidths || getProbability(rows.size() - 1) == 1) {
+            return 0;
+        }
+        double width = rows.getLast().getNumber(widthColumn);
+        return Double.isFinite(width) ? width : 0;
+    }
+
+    private static double computeAnnualProbability(double probability, double widthYears) {
+        return -StrictMath.expm1(StrictMath.log1p(-probability) / widthYears);
     }
 
     private Period findPeriod() {
@@ -109,10 +137,9 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
     private double convertToAnnual(int index) {
         double probability = getProbability(index);
         boolean isLast = index == rows.size() - 1;
-        double hazard = isLast && probability == 1
-                ? parseOpenIntervalHazard(rows.getLast())
-                : -StrictMath.log1p(-probability) / getWidth(isLast ? index - 1 : index);
-        return -StrictMath.expm1(-hazard);
+        return isLast && probability == 1
+                ? -StrictMath.expm1(-parseOpenIntervalHazard(rows.getLast()))
+                : computeAnnualProbability(probability, getWidth(isLast ? index - 1 : index));
     }
 
     /** Everyone dies in the open interval, so its {@code qx} says nothing about one year. */

@@ -11,7 +11,8 @@ import java.util.List;
 final class AmongSeeds {
     private AmongSeeds() {}
 
-    static Seeding.Seed declareSeed(Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries) {
+    static Seeding.Seed declareSeed(
+            Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries, String streamName) {
         if (!entry.parseSelector().equals("count") || entry.tick() == 0) {
             throw entry.table().get("among").createError("'among' requires 'count', and a 'tick' after 0");
         }
@@ -30,7 +31,7 @@ final class AmongSeeds {
         String name = "among_seeds." + entry.index();
         Field state = configuration.fields().state();
         Selection selection = builder.addSelection(
-                name,
+                streamName,
                 builder.addTrigger(name, ticks),
                 Quota.ofPriorities(entry.table().get("count").asLongIn(0, Quota.MAX_COUNT), 1, 1),
                 person ->

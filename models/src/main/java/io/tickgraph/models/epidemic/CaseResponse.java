@@ -5,6 +5,7 @@ import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Isolation of detected cases and tracing of their contacts.
  *
  * @param usesIsolation whether anyone can be isolated, by this stage or by an ancestor
+ * @param excludedStates see {@link Demography#parseExcludedStates}
  */
 record CaseResponse(
         PersonFields fields,
         boolean usesIsolation,
         boolean usesTracing,
         long[] detectedFlags,
+        BitSet excludedStates,
         TickCache<CaseRule[]> isolationRules,
         BySendingTick<TracingRules> tracing,
         BySendingTick<SignalType> tracingSignal,
@@ -57,6 +60,7 @@ record CaseResponse(
                 Columns.tabulateFlags(
                         configuration.stage().disease().states().size(),
                         state -> rules.stream().anyMatch(rule -> rule.states().get(state))),
+                Demography.parseExcludedStates(configuration.stage()),
                 // A rule's waiting cases are dismissed in the tick after its last.
                 new TickCache<>(tick -> Stream.of(isolationRules)
                         .filter(rule -> rule.activity().ticks().containsTick(tick)
@@ -127,22 +131,27 @@ record CaseResponse(
         for (int row = 0; row < block.getRowCount(); row++) {
             Vertex person = block.getVertex(row);
             int state = (int) states[row];
+            boolean isDying = excludedStates.get(state);
             ruleMasks[row] = applyRules(
                     person,
                     changes[row] == StateChange.NONE ? StateChange.NONE : state,
-                    testing != null && testing.testPerson(person, state));
+                    testing != null && testing.testPerson(person, state) && !isDying,
+                    isDying);
         }
         VertexBlock senders = block.selectRows(ruleMasks);
         tracing.current().sendSignals(senders, tracingSignal.current(), senders.gatherColumn(ruleMasks));
     }
 
-    /** Returns the mask of the tracing rules that act on {@code person}. */
-    private int applyRules(Vertex person, int enteredState, boolean hasPositiveResult) {
+    /**
+     * Returns the mask of the tracing rules that act on {@code person}. One who {@code isDying} does not isolate, and is a case
+     * only of a rule that lists the dead state.
+     */
+    private int applyRules(Vertex person, int enteredState, boolean hasPositiveResult, boolean isDying) {
         boolean isDetectedByAny = hasPositiveResult;
         for (CaseRule rule : isolationRules.getValue(person.getTick())) {
             boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
             isDetectedByAny |= isDetected && rule.members().filter().test(person);
-            if (rule.admitCase(person, isDetected && rule.members().test(person))) {
+            if (rule.admitCase(person, isDetected && rule.members().test(person)) && !isDying) {
                 isolatePerson(person, rule.durationTicks());
             }
         }
@@ -152,7 +161,7 @@ record CaseResponse(
             CaseRule rule = tracingRules[index].detection();
             boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
             isDetectedByAny |= isDetected;
-            ruleMask |= rule.admitCase(person, isDetected) ? 1 << index : 0;
+            ruleMask |= rule.admitCase(person, isDetected) && (isDetected || !isDying) ? 1 << index : 0;
         }
         if (isDetectedByAny) {
             counters.counting.countEvent(person, counters.detected);

@@ -19,6 +19,7 @@ record Contagion(
         BySendingTick<SignalType> detailed,
         boolean sendsDetailed,
         PersonFactor infectivity,
+        @Nullable InfectivityRange infectivityRange,
         @Nullable Variants variants,
         long[] susceptibleFlags,
         long[] contagiousFlags) {
@@ -33,6 +34,12 @@ record Contagion(
                 || table.classCount() > 1
                 || table.dependsOnLayer()
                 || !ContactStrength.parseStrength(stage, graph).isUniform();
+    }
+
+    void checkInfectivity(VertexBlock block) {
+        if (infectivityRange != null) {
+            infectivityRange.checkPeople(block);
+        }
     }
 
     /** Derives the wake flags and the repeating broadcasts from {@code states} and the fields. */
@@ -84,7 +91,10 @@ record Contagion(
             for (int row = 0; row < senders.getRowCount(); row++) {
                 int variant = (int) indexes[row];
                 payloads[row] |= ExposureFormat.encodeSource(
-                        variant, infectivities[row] * (variants == null ? 1 : variants.getTransmissibility(variant)));
+                        variant,
+                        infectivityRange != null
+                                ? infectivityRange.computeProduct(senders, row, infectivities[row], variant)
+                                : infectivities[row] * (variants == null ? 1 : variants.getTransmissibility(variant)));
             }
         }
         return rules.format().addProfiles(senders, payloads);

@@ -42,7 +42,8 @@ record Demography(
 
     private static final String EVENT_TICK_NAME = "life_event_tick";
 
-    record States(BitSet dead, int afterDeath, int afterBirth) {}
+    /** @param excluded see {@link #parseExcludedStates} */
+    record States(BitSet dead, BitSet excluded, int afterDeath, int afterBirth) {}
 
     /** Must directly follow the declaration of the {@link PersonFields}. */
     static void declareFields(ModelBuilder builder, Declarations declarations, Stage stage) {
@@ -70,6 +71,14 @@ record Demography(
         return table.isPresent()
                 ? Parameters.parseNames(table.get("dead"), stage.disease().states())
                 : new BitSet();
+    }
+
+    /**
+     * Returns the states whose entry excludes a person from the interventions of that tick: the dead ones, or none in the
+     * lineage of a run of scenario version 3.
+     */
+    static BitSet parseExcludedStates(Stage stage) {
+        return stage.hasFourthVersionIn(0) ? parseDeadStates(stage) : new BitSet();
     }
 
     /** Returns the states that {@code from} lists, which must be living ones; by default all of those. */
@@ -127,6 +136,7 @@ record Demography(
         Parameter birthState = table.get("birth_state");
         var states = new States(
                 parseDeadStates(stage),
+                parseExcludedStates(stage),
                 Parameters.parseName(Parameters.getElements(table.get("dead")).getFirst(), disease.states()),
                 birthState.isPresent() ? Parameters.parseName(birthState, disease.states()) : disease.initialState());
         BitSet living = Cases.findInfectedStates(disease);
@@ -160,10 +170,28 @@ record Demography(
         return states.dead.get(state);
     }
 
-    VertexBlock selectLiving(VertexBlock block, long[] rowStates) {
+    /** Replaces the {@code changes} of the people whose death is due, so that interventions can exclude them. */
+    void anticipateDeaths(VertexBlock block, long[] rowStates, long[] changes) {
+        if (states.excluded.isEmpty()) {
+            return;
+        }
+        long[] eventTicks = block.readTimers(eventTick);
+        for (int row = 0; row < block.getRowCount(); row++) {
+            if (eventTicks[row] == block.getTick()
+                    && !isDead((int) rowStates[row])
+                    && block.getTick() < findNextBirthday(block.getVertex(row))) {
+                changes[row] = states.afterDeath;
+            }
+        }
+    }
+
+    /** Returns the rows that neither are dead nor die by their {@code changes}. */
+    VertexBlock selectLiving(VertexBlock block, long[] rowStates, long[] changes) {
         long[] conditions = block.createColumn();
         for (int row = 0; row < block.getRowCount(); row++) {
-            conditions[row] = isDead((int) rowStates[row]) ? 0 : 1;
+            boolean isDying =
+                    changes[row] != StateChange.NONE && states.excluded.get(StateChange.getState(changes[row]));
+            conditions[row] = isDying || isDead((int) rowStates[row]) ? 0 : 1;
         }
         return block.selectRows(conditions);
     }

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Refuses, in a new submission, the seeds and immunities that cannot have the effect that they specify. */
+/** Refuses, in a new submission, the seeds, vaccinations and immunities that cannot have the effect that they specify. */
 final class EffectChecks {
     private EffectChecks() {}
 
@@ -19,6 +19,33 @@ final class EffectChecks {
                             && seed.tick() >= stage.firstTick())
                     .forEach(seed -> checkFrom(stage, seed));
             checkImmunity(stage);
+        }
+        if (configuration.stage().hasFourthVersion()) {
+            SeedEntry.listEntries(configuration.stage()).forEach(EffectChecks::checkEnd);
+            InterventionEntry.listEntries(configuration.stage(), "vaccination").forEach(EffectChecks::checkRepeat);
+        }
+    }
+
+    /** The comparison of a fork's seeds with its parent's reads the key, so the loader cannot report it. */
+    private static void checkEnd(SeedEntry seed) {
+        if (seed.isNew() && !seed.isPeriodic() && seed.table().getKeys().contains("end")) {
+            throw seed.table().get("end").createError("'end' requires 'every'");
+        }
+    }
+
+    /** A dose of a vaccine changes no state, so its recipient would be eligible again in the next tick. */
+    private static void checkRepeat(InterventionEntry entry) {
+        Parameter table = entry.table();
+        ActiveTicks ticks = entry.parseTicks();
+        if (table.get("vaccine").isPresent()
+                && DoseRecords.allowsRepeat(table)
+                && !DailyDoses.isUsedBy(table)
+                && ticks.lastTick() > ticks.firstTick()
+                && ticks.lastTick() >= entry.stage().firstTick()) {
+            throw table.get("repeat")
+                    .createError("with 'vaccine', 'repeat = true' would give the same people a dose in every active"
+                            + " tick. Remove it, set 'doses_per_day', or set 'end' to 'start'. For a booster, name a second"
+                            + " vaccine; to vaccinate the people who return to a 'from' state, use 'to'");
         }
     }
 
@@ -73,7 +100,8 @@ final class EffectChecks {
                 if (variants.contains(source.asString()) && !canProtect(stage, source.asString())) {
                     throw source.createError("the immunity from '" + source.asString()
                             + "' has no effect: it starts when a person is susceptible again, but no transition leads from an"
-                            + " infection back to a susceptible state. Add one, or remove this source");
+                            + " infection back to a susceptible state. Add one, remove this source, or set"
+                            + " 'variant' in the seed of the people who have recovered from it");
                 }
             }
         }
@@ -90,7 +118,12 @@ final class EffectChecks {
                             entry -> entry.table().get("vaccine").asStringOr("").equals(variant))) {
                 return true;
             }
-            changes.addLaterChanges(ancestor);
+            changes.addScheduledChanges(
+                    ancestor,
+                    seed -> (seed.tick() > 0 || seed.isPeriodic())
+                            && !(stage.hasFourthVersion() && addsNoVariant(ancestor, seed)),
+                    _ -> true);
+            changes.addTransmissions(ancestor);
             sourceStates.or(Cases.findInfectedStates(ancestor.disease()));
             SeedEntry.listEntries(ancestor).stream()
                     .filter(seed -> seed.table().get("variant").asStringOr("").equals(variant))
@@ -98,5 +131,13 @@ final class EffectChecks {
             ancestor.disease().transmissions().forEach(transmission -> exposedStates.or(transmission.from()));
         }
         return changes.findReachable(sourceStates.stream()).intersects(exposedStates);
+    }
+
+    /** Returns whether {@code seed} moves uninfected people, whom it gives no variant unless its state implies one. */
+    private static boolean addsNoVariant(Stage stage, SeedEntry seed) {
+        int initialState = stage.disease().initialState();
+        return !seed.table().get("variant").isPresent()
+                && seed.from().get(initialState)
+                && seed.state() != initialState;
     }
 }

@@ -67,13 +67,15 @@ public final class EpidemicModel implements Model {
         var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
 
         boolean sendsDetailed = Contagion.needsDetailed(stage, builder.getGraph(), table, restrictions.current());
+        PersonFactor infectivity = PersonFactor.parseFactor(configuration, "infectivity");
         var contagion = new Contagion(
                 table,
                 restrictions,
                 types.counted(),
                 types.detailed(),
                 sendsDetailed,
-                PersonFactor.parseFactor(configuration, "infectivity"),
+                infectivity,
+                InfectivityRange.createRange(stage, infectivity),
                 variants,
                 Columns.tabulateFlags(disease.states().size(), table::isSusceptible),
                 Columns.tabulateFlags(disease.states().size(), table::isContagious));

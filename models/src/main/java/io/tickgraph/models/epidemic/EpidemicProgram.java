@@ -33,15 +33,18 @@ record EpidemicProgram(
             Columns.visitVertices(block, demography::initializePerson);
         }
         infection.checkSusceptibility(block);
+        infection.contagion().checkInfectivity(block);
         counting.countInitialStates(block, states);
         if (activations != null) {
             activations.writeRows(block);
         }
         long[] changes = Columns.createConstant(block, StateChange.NONE);
-        events.applyEvents(block, states, changes);
+        long[] infectorIds = block.createColumn();
+        events.seeding().applySeeds(block, states, changes, infectorIds);
+        events.applyVaccinations(block, states, changes);
         VertexBlock unchanged = StateChange.selectUnchanged(block, changes);
         progression.scheduleExits(unchanged, unchanged.gatherColumn(states));
-        VertexBlock changed = applyChanges(block, states, changes, block.createColumn());
+        VertexBlock changed = applyChanges(block, states, changes, infectorIds);
         respondToChanges(changed, changed.gatherColumn(states), changed.gatherColumn(changes));
         infection.contagion().updateSignals(block, states);
     }
@@ -51,10 +54,14 @@ record EpidemicProgram(
         long[] states = block.readLongs(fields.state());
         long[] changes = progression.findDueStates(block, states);
         long[] infectorIds = infection.drawInfections(block, states, changes);
-        events.applyEvents(block, states, changes);
+        events.seeding().applySeeds(block, states, changes, infectorIds);
+        if (demography != null) {
+            demography.anticipateDeaths(block, states, changes);
+        }
+        events.applyVaccinations(block, states, changes);
         // Infection has read the isolation of the previous tick, so it may be extended only now.
         if (caseResponse.usesTracing()) {
-            caseResponse.receiveTracing(demography == null ? block : demography.selectLiving(block, states));
+            caseResponse.receiveTracing(demography == null ? block : demography.selectLiving(block, states, changes));
         }
         if (demography != null) {
             demography.applyDueEvents(block, states, changes);
@@ -76,6 +83,7 @@ record EpidemicProgram(
         long[] states = block.readLongs(fields.state());
         Columns.visitVertices(block, this::checkScenario);
         infection.checkSusceptibility(block);
+        infection.contagion().checkInfectivity(block);
         progression.adaptToFork(block, states);
         if (inheritedFields != null) {
             inheritedFields.adaptToFork(block, states);

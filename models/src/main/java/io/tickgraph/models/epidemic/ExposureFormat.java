@@ -13,6 +13,10 @@ import java.util.List;
 record ExposureFormat(SenderProfile profile, int payloadBytes) {
     static final int VARIANT_BITS = 4;
 
+    // The positive infectivities that a payload can hold.
+    static final double MIN_INFECTIVITY = 0x1.004p-32;
+    static final double MAX_INFECTIVITY = 0x1.ffcp31;
+
     private static final int SOURCE_SHIFT = Byte.SIZE * Exposure.PAYLOAD_BYTES;
     private static final int PROFILE_SHIFT = SOURCE_SHIFT + VARIANT_BITS + Short.SIZE;
     private static final int LAYER_BITS = 9;

@@ -34,6 +34,9 @@ record FilterValues(List<Consumer<Vertex>> checks) {
         if (!configuration.builder().isSubmittedAfter(ScenarioHistory.SECOND_VERSION)) {
             return new FilterValues(List.of());
         }
+        if (stage.hasFourthVersion()) {
+            listFilters(stage).forEach(FilterValues::checkRangeKeys);
+        }
         Map<String, Value> values = mapValues(stage);
         if (stage.parent() != null) {
             values.keySet().removeAll(mapValues(stage.parent()).keySet());
@@ -44,6 +47,18 @@ record FilterValues(List<Consumer<Vertex>> checks) {
         }
         checks.addAll(SeriesGroups.declareChecks(configuration));
         return new FilterValues(List.copyOf(checks));
+    }
+
+    /** {@link Parameters#describeNode} reads every key of a range, so the loader cannot report an unknown one. */
+    private static void checkRangeKeys(Parameter filter) {
+        for (String name : filter.getKeys()) {
+            Parameter condition = filter.get(name);
+            for (String key : condition.getKind() == Parameter.Kind.TABLE ? condition.getKeys() : List.<String>of()) {
+                if (!key.equals("min") && !key.equals("max")) {
+                    throw condition.get(key).createError("unknown key; expected 'min' or 'max'");
+                }
+            }
+        }
     }
 
     private static Consumer<Vertex> declareValueCheck(ModelBuilder builder, List<Value> values) {

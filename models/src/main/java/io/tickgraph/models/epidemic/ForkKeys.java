@@ -51,7 +51,7 @@ final class ForkKeys {
             outputs.counts outputs.derived
             """;
 
-    private static final Set<String> CLASSIFIED_NAMES = Stream.of(FREE, CONVERTED, RESTRICTED)
+    static final Set<String> CLASSIFIED_NAMES = Stream.of(FREE, CONVERTED, RESTRICTED)
             .flatMap(names -> Stream.of(names.strip().split("\\s+")))
             .collect(Collectors.toUnmodifiableSet());
 

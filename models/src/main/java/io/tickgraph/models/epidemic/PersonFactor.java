@@ -28,6 +28,11 @@ interface PersonFactor {
 
     double getMaxValue();
 
+    /** Returns the smallest value that a signal must distinguish from 0: for a drawn factor, a fraction of its mean. */
+    default double getResolution(VertexState person) {
+        return getValue(person);
+    }
+
     /** Parses {@code modelKey} of the {@code [model]} table. */
     static PersonFactor parseFactor(Configuration configuration, String modelKey) {
         return parseFactor(
@@ -108,8 +113,28 @@ interface PersonFactor {
     record Drawn(
             float[] quantiles,
             RandomStream stream,
-            @Nullable Field birthTick) implements PersonFactor {
+            @Nullable Field birthTick,
+            double mean) implements PersonFactor {
         private static final int QUANTILE_BITS = 12;
+
+        /** An infectivity has 11 significant bits. */
+        private static final double RELATIVE_RESOLUTION = 0x1p-10;
+
+        Drawn(float[] quantiles, RandomStream stream, @Nullable Field birthTick) {
+            this(
+                    quantiles,
+                    stream,
+                    birthTick,
+                    IntStream.range(0, quantiles.length)
+                                    .mapToDouble(index -> quantiles[index])
+                                    .reduce(0, Double::sum)
+                            / quantiles.length);
+        }
+
+        @Override
+        public double getResolution(VertexState person) {
+            return mean * RELATIVE_RESOLUTION;
+        }
 
         @Override
         public double getValue(VertexState person) {
@@ -157,6 +182,11 @@ interface PersonFactor {
         @Override
         public double getValue(VertexState person) {
             return left.getValue(person) * right.getValue(person);
+        }
+
+        @Override
+        public double getResolution(VertexState person) {
+            return left.getResolution(person) * right.getResolution(person);
         }
 
         @Override

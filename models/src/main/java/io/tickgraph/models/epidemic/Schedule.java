@@ -6,6 +6,8 @@ import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +63,7 @@ record Schedule(
     }
 
     private static double[] parseWeekFactors(Parameter table, Calendar calendar) {
-        double[] byWeekday =
-                Parameters.parseByName(table.get("weekdays"), Calendar.WEEKDAYS, Parameters::parseMultiplier, 1);
+        double[] byWeekday = parseWeekdayFactors(table.get("weekdays"));
         double[] byHour = parseHourFactors(table.get("hours"));
         int ticksPerDay = calendar.ticksPerDay();
         var factors = new double[byWeekday.length * ticksPerDay];
@@ -74,6 +75,22 @@ record Schedule(
                                 .mapToDouble(part -> byHour[part / ticksPerDay % HOURS_PER_DAY])
                                 .reduce(0, Double::sum)
                         / HOURS_PER_DAY);
+        return factors;
+    }
+
+    private static double[] parseWeekdayFactors(Parameter weekdays) {
+        double[] factors = new double[Calendar.WEEKDAYS.size()];
+        boolean isTable = weekdays.getKind() == Parameter.Kind.TABLE;
+        Arrays.fill(factors, isTable ? 1 : Parameters.parseMultiplier(weekdays));
+        var listedDays = new BitSet();
+        for (String name : isTable ? weekdays.getKeys() : List.<String>of()) {
+            int day = Parameters.findName(weekdays.get(name), name.toLowerCase(Locale.ROOT), Calendar.WEEKDAYS);
+            if (listedDays.get(day)) {
+                throw weekdays.get(name).createError("the weekday is listed twice");
+            }
+            listedDays.set(day);
+            factors[day] = Parameters.parseMultiplier(weekdays.get(name));
+        }
         return factors;
     }
 

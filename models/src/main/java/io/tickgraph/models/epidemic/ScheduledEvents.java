@@ -26,9 +26,8 @@ record ScheduledEvents(Seeding seeding, TickCache<Vaccination[]> vaccinations, b
         person.deferTriggerWakes(nextTick);
     }
 
-    /** Replaces {@code changes}, which the disease alone would cause, with the {@link StateChange}s of this tick. */
-    void applyEvents(VertexBlock block, long[] states, long[] changes) {
-        seeding.applySeeds(block, states, changes);
+    /** Adds the vaccinations of this tick to {@code changes}, the {@link StateChange}s that take precedence. */
+    void applyVaccinations(VertexBlock block, long[] states, long[] changes) {
         for (Vaccination vaccination : vaccinations.getValue(block.getTick())) {
             for (int row = 0; row < block.getRowCount(); row++) {
                 changes[row] = vaccination.vaccinatePerson(block.getVertex(row), (int) states[row], changes[row]);

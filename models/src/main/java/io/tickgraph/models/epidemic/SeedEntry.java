@@ -109,7 +109,20 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                 infects
                         ? StateChange.encodeVariant(
                                 state, variant.isPresent() ? Parameters.parseName(variant, names) : 0)
-                        : state);
+                        : state,
+                findProgressionSources(configuration.stage()));
+    }
+
+    private BitSet findProgressionSources(Stage stage) {
+        var sources = new BitSet();
+        if (stage.hasFourthVersionIn(0)) {
+            BitSet infected = Cases.findInfectedStates(stage.disease());
+            stage.disease().transitions().stream()
+                    .filter(transition ->
+                            transition.to() == state && infected.get(state) && infected.get(transition.from()))
+                    .forEach(transition -> sources.set(transition.from()));
+        }
+        return sources;
     }
 
     /** Returns whether the seed's state implies a present or past infection. */

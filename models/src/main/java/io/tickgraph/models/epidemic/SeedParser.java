@@ -55,12 +55,14 @@ final class SeedParser {
         var periodicSeeds = new ArrayList<Seeding.Seed>();
         var wakeTickBounds = new ArrayList<ToIntFunction<Vertex>>();
         List<SeedEntry> allEntries = SeedEntry.listEntries(configuration.stage());
+        Map<Integer, String> streamNames = SeedStreams.mapNames(configuration.stage(), allEntries);
         for (SeedEntry entry : allEntries) {
             checkTick(configuration, entry);
+            String streamName = streamNames.getOrDefault(entry.index(), "");
             if (entry.table().get("among").isPresent()) {
-                periodicSeeds.add(AmongSeeds.declareSeed(configuration, entry, allEntries));
+                periodicSeeds.add(AmongSeeds.declareSeed(configuration, entry, allEntries, streamName));
             } else if (entry.isPeriodic()) {
-                periodicSeeds.add(declarePeriodic(configuration, entry, allEntries, wakeTickBounds));
+                periodicSeeds.add(declarePeriodic(configuration, entry, allEntries, streamName, wakeTickBounds));
             } else {
                 entriesByTick
                         .computeIfAbsent(entry.tick(), _ -> new ArrayList<>())
@@ -117,6 +119,7 @@ final class SeedParser {
             Configuration configuration,
             SeedEntry entry,
             List<SeedEntry> allEntries,
+            String streamName,
             List<ToIntFunction<Vertex>> wakeTickBounds) {
         Parameter table = entry.table();
         if (entry.parseSelector().equals("count")) {
@@ -125,8 +128,8 @@ final class SeedParser {
         String name = "periodic_seeds." + entry.index();
         Trigger trigger = configuration.builder().addTrigger(name, createWakeRule(configuration, entry));
         Predicate<Vertex> selected = entry.parseSelector().equals("fraction")
-                ? RepeatedFraction.declareFraction(configuration, entry, allEntries, name)
-                : new SeedParser(configuration, name, List.of(entry))
+                ? RepeatedFraction.declareFraction(configuration, entry, allEntries, streamName)
+                : new SeedParser(configuration, "periodic_ids." + entry.index(), List.of(entry))
                         .seeds
                         .getFirst()
                         .selected();

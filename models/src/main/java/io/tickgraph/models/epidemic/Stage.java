@@ -68,4 +68,12 @@ record Stage(
     boolean hasFourthVersion() {
         return model.getHistory().version() > ScenarioHistory.THIRD_VERSION;
     }
+
+    /**
+     * Returns whether {@code tick} runs under the rules of scenario version 4. A rule that depends on tick 0 is the same in
+     * a fork as in its parent.
+     */
+    boolean hasFourthVersionIn(int tick) {
+        return (parent != null && tick < firstTick) ? parent.hasFourthVersionIn(tick) : hasFourthVersion();
+    }
 }

@@ -1,5 +1,6 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.VertexBlock;
 
 /** Packs a new state and its cause into a {@code long}. A plain state index is a change without an infector. */
@@ -65,10 +66,11 @@ final class StateChange {
         return states;
     }
 
-    /** Sets the elements of {@code infectorIds} to -1 for the {@code changes} that no signal caused. */
+    /** Sets the elements of {@code infectorIds} to -1 for the {@code changes} that no signal caused, except a seed's mark. */
     static void clearInfectors(VertexBlock block, long[] changes, long[] infectorIds) {
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            infectorIds[row] |= (changes[row] >>> Integer.SIZE) - 1;
+            infectorIds[row] |= ((changes[row] >>> Integer.SIZE) - 1)
+                    & ~Columns.maskEqual(infectorIds[row], CaseDefinition.SEED_INFECTOR_ID);
         }
     }
 }

@@ -25,7 +25,7 @@ final class ReproductionTable implements ResultTable {
 
     private static final int ID_COLUMN = 0;
     private static final int STATE_COLUMN = 1;
-    private static final int INFECTOR_COLUMN = 2;
+    static final int INFECTOR_COLUMN = 2;
 
     private final PersonCases people;
 
@@ -172,7 +172,8 @@ final class ReproductionTable implements ResultTable {
         for (int offset = 0; offset < valueCount; offset += rowLength) {
             long person = people.addPerson(values[offset + ID_COLUMN]);
             int state = getStateIndex(values[offset + STATE_COLUMN]);
-            char source = people.replaceState(person, sourceNumbers[state]);
+            char previousSource = people.replaceState(person, sourceNumbers[state]);
+            int source = values[offset + INFECTOR_COLUMN] == CaseDefinition.SEED_INFECTOR_ID ? 0 : previousSource;
             selected[caseCount] = person;
             caseCount +=
                     (int) (caseStartBits[state][source / Long.SIZE] >>> source & 1) | getInfectorBit(values, offset);

@@ -60,6 +60,20 @@ final class RowList {
         return chunks.get(row / CHUNK_ROW_COUNT)[getOffset(row) + column];
     }
 
+    /** Returns these rows, or a copy if {@code column} has {@code value}, with {@code replacement} in its place. */
+    RowList replaceValue(int column, long value, long replacement) {
+        if (IntStream.range(0, getRowCount()).noneMatch(row -> getValue(row, column) == value)) {
+            return this;
+        }
+        var copy = new RowList(rowLength);
+        for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
+            for (int index = 0; index < rowLength; index++) {
+                copy.appendValue(index == column && getValue(row, index) == value ? replacement : getValue(row, index));
+            }
+        }
+        return copy;
+    }
+
     /** Appends the next value of the current row, or the first of a new row. */
     void appendValue(long value) {
         reserveRow();

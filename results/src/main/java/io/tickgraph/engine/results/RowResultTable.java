@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.graph.IdDictionary;
@@ -44,7 +45,12 @@ record RowResultTable(RowTable table, IdDictionary ids) implements ResultTable {
 
     @Override
     public void appendTick(int tick, RowList rows, RowSink sink) throws IOException {
-        sink.acceptRows(tick, rows, hasIdColumn() ? 0 : 1);
+        sink.acceptRows(
+                tick,
+                table.cases() == null
+                        ? rows
+                        : rows.replaceValue(ReproductionTable.INFECTOR_COLUMN, CaseDefinition.SEED_INFECTOR_ID, -1),
+                hasIdColumn() ? 0 : 1);
     }
 
     @Override

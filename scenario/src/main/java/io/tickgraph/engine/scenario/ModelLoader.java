@@ -56,7 +56,7 @@ public final class ModelLoader {
     public static ModelDefinition loadModel(Scenario scenario, GraphSchema graph, byte[] modelJar) {
         TrackedParameter parameters = scenario.createModelParameters();
         ModelDefinition definition = configureModel(parameters, graph, scenario.getSeed(), modelJar, true);
-        parameters.checkAllKeysRead(scenario::isInlined);
+        parameters.checkAllKeysRead(scenario::allowsUnreadKey);
         return definition;
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,7 @@ public final class Scenario {
         return parseJson(json, STORED_LOCATION);
     }
 
-    /** Like {@link #parseJson(String)} for a new run, in whose referenced files a misspelled key is an error. */
+    /** Like {@link #parseJson(String)}, with {@code sourceName} as the location in error messages. */
     public static Scenario parseJson(String json, String sourceName) {
         checkLength(json, sourceName);
         if (!(JsonNodes.parseJson(json, _ -> sourceName) instanceof Node.Table table)) {
@@ -234,16 +235,38 @@ public final class Scenario {
         return TrackedParameter.createModelTable(root, history.createView());
     }
 
-    /** Returns whether a key comes from a referenced file, whose format may have keys that the model ignores. */
-    boolean isInlined(String keyPath, Node node) {
+    /**
+     * Returns whether the model need not read the key at {@code keyPath}. Up to version 3, that applied to the keys of a
+     * referenced file, so such a run must still load, and its forks may inherit them.
+     */
+    boolean allowsUnreadKey(String keyPath, Node node) {
         return !KeyOverride.isOverride(node)
-                && inlinedPaths.stream()
-                        .anyMatch(path -> keyPath.startsWith(path + ".") || keyPath.startsWith(path + "["));
+                && inlinedPaths.stream().anyMatch(path -> TrackedParameter.isBelow(keyPath, path))
+                && (history.version() <= ScenarioHistory.THIRD_VERSION
+                        || history.ancestors().stream()
+                                .anyMatch(ancestor -> ancestor.version() <= ScenarioHistory.THIRD_VERSION
+                                        && containsValue(ancestor.model(), "model", keyPath, node)));
     }
 
-    /** Returns whether {@code node} was read by {@link #parseJson(String)}. */
-    static boolean isStored(Node node) {
-        return node.location().equals(STORED_LOCATION);
+    /** Returns whether {@code node}, which is at {@code path}, has {@code value} at {@code keyPath}. */
+    private static boolean containsValue(Node node, String path, String keyPath, Node value) {
+        if (!TrackedParameter.isBelow(keyPath, path)) {
+            return path.equals(keyPath) && JsonNodes.formatJson(node).equals(JsonNodes.formatJson(value));
+        }
+        return switch (node) {
+            case Node.Scalar _ -> false;
+            case Node.Table table ->
+                table.entries().entrySet().stream()
+                        .anyMatch(entry -> containsValue(
+                                entry.getValue(), TrackedParameter.appendKey(path, entry.getKey()), keyPath, value));
+            case Node.Array array ->
+                IntStream.range(0, array.elements().size())
+                        .anyMatch(index -> containsValue(
+                                array.elements().get(index),
+                                TrackedParameter.appendIndex(path, index),
+                                keyPath,
+                                value));
+        };
     }
 
     private static void checkTopLevelKeys(Node.Table root) {

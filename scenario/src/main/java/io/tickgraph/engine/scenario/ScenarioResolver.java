@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies overrides and replaces each file reference in {@code [model]} by content or, for a jar, by its hash. */
 final class ScenarioResolver {
-    private static final String FILE_SUFFIX = "_file";
+    static final String FILE_SUFFIX = "_file";
 
     private final Set<String> inlinedPaths;
     private final StoredHistory history;
@@ -54,35 +54,34 @@ final class ScenarioResolver {
     private void inlineModelFiles(Directories directories) {
         Node model = root.entries().get("model");
         if (model != null) {
-            root = root.withEntry("model", inlineFiles(model, "model", directories));
+            root = root.withEntry("model", inlineFiles(model, "model", false, directories));
         }
     }
 
-    private Node inlineFiles(Node node, String path, Directories directories) {
-        if (inlinedPaths.contains(path)) {
-            return node;
-        }
+    /** Within the content of a file, only an override refers to another file. */
+    private Node inlineFiles(Node node, String path, boolean isParentInlined, Directories directories) {
+        boolean isInlined = isParentInlined || inlinedPaths.contains(path);
         return switch (node) {
             case Node.Scalar _ -> node;
-            case Node.Table table -> inlineTable(table, path, directories);
+            case Node.Table table -> inlineTable(table, path, isInlined, directories);
             case Node.Array array -> {
                 var elements = new ArrayList<Node>();
                 for (Node element : array.elements()) {
-                    elements.add(
-                            inlineFiles(element, TrackedParameter.appendIndex(path, elements.size()), directories));
+                    elements.add(inlineFiles(
+                            element, TrackedParameter.appendIndex(path, elements.size()), isInlined, directories));
                 }
                 yield new Node.Array(elements, array.location());
             }
         };
     }
 
-    private Node inlineTable(Node.Table table, String path, Directories directories) {
+    private Node inlineTable(Node.Table table, String path, boolean isInlined, Directories directories) {
         var entries = new TreeMap<String, Node>();
         // Keys ascend, so X is visited before X_file, which then replaces it.
         table.entries().forEach((key, value) -> {
             String keyPath = TrackedParameter.appendKey(path, key);
-            if (!key.endsWith(FILE_SUFFIX)) {
-                entries.put(key, inlineFiles(value, keyPath, directories));
+            if (!key.endsWith(FILE_SUFFIX) || (isInlined && !KeyOverride.isOverride(value))) {
+                entries.put(key, inlineFiles(value, keyPath, isInlined, directories));
                 return;
             }
             String contentKey = key.substring(0, key.length() - FILE_SUFFIX.length());

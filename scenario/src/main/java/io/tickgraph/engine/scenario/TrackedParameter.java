@@ -56,6 +56,10 @@ final class TrackedParameter implements Parameter {
         return path + "[" + index + "]";
     }
 
+    static boolean isBelow(String path, String ancestorPath) {
+        return path.startsWith(ancestorPath + ".") || path.startsWith(ancestorPath + "[");
+    }
+
     /** Truncates user text for an error message. */
     static String abbreviateText(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
@@ -153,18 +157,18 @@ final class TrackedParameter implements Parameter {
         return node.createError(path + ": " + cause + hint);
     }
 
-    /** Refuses the first key below this node that was not read. {@code isInlined} selects those of referenced files. */
-    void checkAllKeysRead(BiPredicate<String, Node> isInlined) {
+    /** Refuses the first key below this node that was not read, unless {@code mayBeUnread} accepts its path and value. */
+    void checkAllKeysRead(BiPredicate<String, Node> mayBeUnread) {
         if (node instanceof Node.Table table) {
             table.entries().forEach((key, child) -> {
                 String childPath = appendKey(path, key);
-                if (!readChildren.containsKey(key) && !(isInlined.test(childPath, child) && isIgnorable(key, child))) {
+                if (!readChildren.containsKey(key) && !mayBeUnread.test(childPath, child)) {
                     throw child.createError("unknown key '" + childPath + "'. " + suggestCorrection(key));
                 }
             });
         }
-        readChildren.values().forEach(child -> child.checkAllKeysRead(isInlined));
-        readElements.forEach(element -> element.checkAllKeysRead(isInlined));
+        readChildren.values().forEach(child -> child.checkAllKeysRead(mayBeUnread));
+        readElements.forEach(element -> element.checkAllKeysRead(mayBeUnread));
     }
 
     /**
@@ -191,15 +195,10 @@ final class TrackedParameter implements Parameter {
                 .findFirst();
     }
 
-    /**
-     * An unread key of a referenced file is ignored unless it resembles a missing key. A stored run must still load.
-     */
-    private boolean isIgnorable(String key, Node child) {
-        return Scenario.isStored(child)
-                || Suggestions.findSimilar(key, missingKeys).isEmpty();
-    }
-
     private String suggestCorrection(String key) {
+        if (parent != null && key.endsWith(ScenarioResolver.FILE_SUFFIX)) {
+            return "A referenced file cannot refer to another file. Move this table into the scenario file.";
+        }
         if (parent != null
                 && Scenario.TOP_LEVEL_KEYS.contains(key)
                 && Suggestions.findSimilar(key, readChildren.keySet()).isEmpty()) {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Testing, detection, isolation and tracing. */
 final class NaiveCaseResponse {
-    private record Notice(Person recipient, NaiveIntervention rule) {}
+    record Notice(Person recipient, NaiveIntervention rule) {}
 
     private final Draws draws;
     private final List<NaiveIntervention> interventions;
@@ -25,21 +25,26 @@ final class NaiveCaseResponse {
         this.transmission = transmission;
     }
 
-    void deliverNotices(int tick) {
-        for (Notice notice : notices) {
-            if (!notice.recipient.isDead() && notice.rule.includesPerson(notice.recipient)) {
+    List<Notice> takeNotices() {
+        List<Notice> taken = List.copyOf(notices);
+        notices.clear();
+        return taken;
+    }
+
+    void deliverNotices(List<Notice> sentNotices, Person person, int tick) {
+        for (Notice notice : sentNotices) {
+            if (notice.recipient.id == person.id && !person.isDead() && notice.rule.includesPerson(notice.recipient)) {
                 addEventOnce(notice.recipient, "traced");
                 isolatePerson(notice.recipient, notice.rule, tick);
             }
         }
-        notices.clear();
     }
 
     void respondToCases(List<Person> people, int tick) {
         for (Person person : people) {
             testPerson(person, tick);
             interventions.stream()
-                    .filter(rule -> rule.keys.has("duration"))
+                    .filter(rule -> rule.keys.has("duration") && !person.isDead())
                     .forEach(rule -> applyRule(person, rule, tick));
         }
     }
@@ -62,7 +67,7 @@ final class NaiveCaseResponse {
             }
         }
         person.isDiagnosed &= !transmission.isSusceptible(person);
-        if (person.resultTick == tick) {
+        if (person.resultTick == tick && !person.isDead()) {
             person.events.add("detected");
         }
     }

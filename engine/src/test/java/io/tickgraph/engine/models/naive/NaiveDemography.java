@@ -20,9 +20,7 @@ record NaiveDemography(JsonNode model, Draws draws, List<NaiveIntervention> inte
         if (!model.has("demography") || (person.isDead() && tick != person.birthTick)) {
             return Optional.empty();
         }
-        if (!person.isDead()
-                && tick == person.deathTick
-                && tick - person.birthTick < countTicks(person.getNumber("age") + 1)) {
+        if (isDeathDue(person, tick)) {
             return Optional.of("D");
         }
         int age = (int) ((tick - person.birthTick) / getTicksPerYear());
@@ -31,6 +29,13 @@ record NaiveDemography(JsonNode model, Draws draws, List<NaiveIntervention> inte
             drawDeath(person, tick);
         }
         return person.isDead() ? Optional.of(model.at("/demography/birth_state").asText("S")) : Optional.empty();
+    }
+
+    boolean isDeathDue(Person person, int tick) {
+        return model.has("demography")
+                && !person.isDead()
+                && tick == person.deathTick
+                && tick - person.birthTick < countTicks(person.getNumber("age") + 1);
     }
 
     void handleDeath(Person person, int tick) {

@@ -52,7 +52,7 @@ public final class NaiveEpidemic {
         int weekday = new NaiveSchedules(model).getWeekday(tick);
         interventions.forEach(intervention -> intervention.beginTick(tick, weekday, rows));
         people.forEach(person -> person.events.clear());
-        caseResponse.deliverNotices(tick);
+        var deliveredNotices = caseResponse.takeNotices();
         for (Person person : people) {
             Optional<NaiveTransmission.Infection> infection = transmission.drawInfection(person, tick);
             String state = null;
@@ -73,7 +73,10 @@ public final class NaiveEpidemic {
             } else if (person.exitTick == tick) {
                 state = person.nextState;
             }
-            state = vaccinatePerson(person, state, tick);
+            state = vaccinatePerson(person, demography.isDeathDue(person, tick) ? "D" : state, tick);
+            if (!"D".equals(state)) {
+                caseResponse.deliverNotices(deliveredNotices, person, tick);
+            }
             Optional<String> lifeEvent = demography.advanceLife(person, tick);
             if (lifeEvent.isPresent()) {
                 state = lifeEvent.get();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Selects the people whom the seeds of one tick move. */
 final class NaiveSeeds {
@@ -52,7 +53,7 @@ final class NaiveSeeds {
                 if (seed.has("among")) {
                     NaiveSelection.createForTick(
                                     draws,
-                                    "among_seeds." + index,
+                                    formatStreamName(seeds, index),
                                     seed.get("count").asInt(),
                                     1,
                                     tick)
@@ -65,11 +66,32 @@ final class NaiveSeeds {
                 } else if (seed.has("ids")) {
                     selection.applyIds(seed);
                 } else {
-                    selection.applyFractions(List.of(seed), "periodic_seeds." + index);
+                    selection.applyFractions(List.of(seed), formatStreamName(seeds, index));
                 }
             }
         }
         return selection.seedsByPerson;
+    }
+
+    private static String formatStreamName(List<JsonNode> seeds, int index) {
+        int tick = seeds.get(index).path("tick").asInt();
+        String name = formatBaseName(seeds, index);
+        boolean isUsed = IntStream.range(0, seeds.size())
+                .anyMatch(other -> seeds.get(other).path("tick").asInt() < tick
+                        && seeds.get(other).has("every")
+                        && !seeds.get(other).has("ids")
+                        && formatBaseName(seeds, other).equals(name));
+        return isUsed ? name + "_from_" + tick : name;
+    }
+
+    private static String formatBaseName(List<JsonNode> seeds, int index) {
+        JsonNode seed = seeds.get(index);
+        return (seed.has("among") ? "among_seeds." : "periodic_seeds.")
+                + seeds.stream()
+                        .limit(index)
+                        .filter(other ->
+                                other.path("tick").asInt() <= seed.path("tick").asInt())
+                        .count();
     }
 
     private List<Person> applyIds(JsonNode seed) {
