@@ -6,6 +6,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.OutputCoverage;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
 import java.io.ByteArrayInputStream;
@@ -104,6 +105,9 @@ final class SimulatedClient {
                     Arrays.equals(hashes, workload.expectedOutputHashes),
                     () -> "Outputs: run " + run.id() + " has wrong rows in tick "
                             + Arrays.mismatch(hashes, workload.expectedOutputHashes));
+            world.checkInvariant(
+                    OutputCoverage.findDefect(run).isEmpty(),
+                    () -> "Outputs: the parts of run " + run.id() + " do not cover " + OutputCoverage.findDefect(run));
         }
     }
 

@@ -69,6 +69,29 @@ class CatalogSimulationTest {
         }
     }
 
+    @Test
+    void repairsGraphAndDeletesNothingWithoutAPage() throws IOException {
+        try (EnsembleSimulation ensemble = createEnsemble(1, Workload.getVariant(1))) {
+            ensemble.submitRuns(RUN_COUNT - 1);
+            List<RunRecord> runs = readStoredRuns(ensemble);
+            BlobRef shard = ensemble.cluster.workload.graph.shards().getFirst();
+            for (Host host : ensemble.cluster.getHosts()) {
+                host.kill();
+                for (RunCatalog.Page page : ensemble.getState().catalog().pages()) {
+                    host.disk.deletePath(BlobFiles.getPath(page.blob()));
+                }
+                if (ensemble.cluster.workers.contains(host)) {
+                    host.disk.deletePath(BlobFiles.getPath(shard));
+                }
+                host.start();
+            }
+            ensemble.cluster.world.queue.runUntil(() -> false, COLLECTION_NANOS);
+            assertTrue(ensemble.cluster.workers.stream()
+                    .anyMatch(host -> host.disk.hasFile(BlobFiles.getPath(shard), readBlob(ensemble, shard))));
+            runs.forEach(run -> run.listBlobs().outputParts().forEach(blob -> readBlob(ensemble, blob)));
+        }
+    }
+
     static IntStream generateSeeds() {
         return IntStream.range(0, Integer.getInteger("catalogSeedCount", 8));
     }

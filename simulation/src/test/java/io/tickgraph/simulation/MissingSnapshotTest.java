@@ -52,7 +52,8 @@ class MissingSnapshotTest {
                     .flatMap(List::stream)
                     .toList());
             script.runFor(20 * SECOND_NANOS);
-            assertTrue(getService(script).areBlobsReplicated(script.cluster.commitLog.getState()));
+            assertTrue(getService(script)
+                    .areBlobsReplicated(script.cluster.commitLog.getState(), script.cluster.workers.getFirst().name));
 
             int finalTick = script.getRun(1).getCommittedTick();
             assertTrue(isMissing(script, finalTick));

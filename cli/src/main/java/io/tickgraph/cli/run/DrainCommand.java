@@ -41,14 +41,19 @@ public final class DrainCommand extends ClientCommand {
             if (!worker.drained()) {
                 throw new IOException("The drain of " + workerName + " was undone");
             }
+            boolean isEmpty = worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated();
             String message = workerName + " executes " + worker.shardCount() + " shards and holds "
                     + worker.replicaCount() + " replicas"
-                    + (worker.blobsReplicated() ? "" : "; graphs and results are being copied to other workers");
+                    + (worker.blobsReplicated() ? "" : "; graphs and results are being copied to other workers")
+                    + (isEmpty || worker.unreachableWorkers().isEmpty()
+                            ? ""
+                            : ". Unreachable: " + String.join(", ", worker.unreachableWorkers())
+                                    + ". Start them, or drain those that will not return");
             if (!message.equals(shownMessage)) {
                 System.err.println(message);
                 shownMessage = message;
             }
-            if (worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated()) {
+            if (isEmpty) {
                 return;
             }
             backoff.sleepBeforeRetry();

@@ -118,7 +118,7 @@ public final class StatusCommand extends ClientCommand {
                 "Replicas",
                 run.replicaCount() + " per shard"
                         + (run.replicaCount() < Submission.FULL_REPLICA_COUNT
-                                ? " (the cluster had fewer than 3 machines at submission)"
+                                ? " (the cluster has or had fewer than 3 machines)"
                                 : ""));
         table.addRow(
                 "Takeovers",

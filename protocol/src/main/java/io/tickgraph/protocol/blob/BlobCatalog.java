@@ -95,9 +95,20 @@ public final class BlobCatalog implements BlobLocations {
 
     /** Returns whether each blob has its full count of copies on live workers that are not drained. */
     public boolean isFullyReplicated(List<BlobRef> blobs) {
+        return isFullyReplicated(blobs, 1);
+    }
+
+    /** The same, with copies on at least {@code minMachineCount} machines even if fewer are live. */
+    public boolean isFullyReplicated(List<BlobRef> blobs, int minMachineCount) {
         index.refreshLiveness();
-        return blobs.stream()
-                .allMatch(blob -> index.countMachines(blob, Holder::isActiveWorker) >= index.getTargetMachineCount());
+        int targetCount = Math.max(minMachineCount, index.getTargetMachineCount());
+        return blobs.stream().allMatch(blob -> index.countMachines(blob, Holder::isActiveWorker) >= targetCount);
+    }
+
+    /** Returns whether the process {@code name} is live and has reported its blobs. */
+    public boolean hasInventory(String name) {
+        index.refreshLiveness();
+        return index.hasInventory(name);
     }
 
     @Override
@@ -149,6 +160,7 @@ public final class BlobCatalog implements BlobLocations {
      * @param derivedGroups the other referenced lists
      * @param optionalGroups those of {@code derivedGroups} that are not repaired while their holders may return
      * @param busyCoordinatorNames the coordinators of live runs
+     * @param isComplete whether the groups include every reference; otherwise nothing is deleted
      */
     public void maintainBlobs(
             long stateSequence,
@@ -156,7 +168,8 @@ public final class BlobCatalog implements BlobLocations {
             List<List<BlobRef>> derivedGroups,
             List<List<BlobRef>> optionalGroups,
             Set<String> busyCoordinatorNames,
-            Predicate<BlobClaim> hasClaimEnded) {
+            Predicate<BlobClaim> hasClaimEnded,
+            boolean isComplete) {
         if (stateSequence < highestStateSequence) {
             return;
         }
@@ -180,8 +193,10 @@ public final class BlobCatalog implements BlobLocations {
             scanAtNanos = repairer.requestBackups(inputs, busyCoordinatorNames)
                     ? nowNanos
                     : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
-            collector.deleteUnreferenced(stateSequence, lastReadNanos, hasClaimEnded);
-            collector.trimSurplus(inputs);
+            if (isComplete) {
+                collector.deleteUnreferenced(stateSequence, lastReadNanos, hasClaimEnded);
+                collector.trimSurplus(inputs);
+            }
         }
     }
 

@@ -63,6 +63,13 @@ final class BlobIndex {
         return unsettledBlobs;
     }
 
+    boolean hasInventory(String name) {
+        return holders.values().stream()
+                .anyMatch(holder -> holder.isLive
+                        && holder.sequence > 0
+                        && holder.identity.name().equals(name));
+    }
+
     boolean isReferenced(BlobRef blob) {
         return referenceCounts.containsKey(blob);
     }

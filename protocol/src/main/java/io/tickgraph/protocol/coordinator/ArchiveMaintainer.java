@@ -8,6 +8,7 @@ import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.OutputCoverage;
 import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
@@ -16,6 +17,7 @@ import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,12 +32,16 @@ final class ArchiveMaintainer {
 
     private static final long FAILURE_RETENTION_NANOS = 60 * SECOND_NANOS;
 
+    /** After this time without a page of finished runs, the blobs of the other runs are repaired, and none is deleted. */
+    private static final long PAGE_TIMEOUT_NANOS = 10 * SECOND_NANOS;
+
     private final RunServices services;
     private final BlobCatalog catalog;
     private final BlobReferences references;
     private final CatalogMaintainer runCatalog;
     private Map<BlobRef, Long> missingSinceNanos = Map.of();
     private Map<Long, Long> failureNanosByRun = Map.of();
+    private OptionalLong incompleteSinceNanos = OptionalLong.empty();
     private boolean isReading;
 
     ArchiveMaintainer(
@@ -59,8 +65,15 @@ final class ArchiveMaintainer {
     }
 
     private void maintainBlobs(ClusterState state) {
-        if (!references.isComplete(state)) {
-            return;
+        long nowNanos = services.environment().getNanos();
+        boolean isComplete = references.isComplete(state);
+        if (isComplete) {
+            incompleteSinceNanos = OptionalLong.empty();
+        } else {
+            incompleteSinceNanos = OptionalLong.of(incompleteSinceNanos.orElse(nowNanos));
+            if (nowNanos - incompleteSinceNanos.getAsLong() < PAGE_TIMEOUT_NANOS) {
+                return;
+            }
         }
         Set<String> busyNames = state.getLiveRuns().stream()
                 .flatMap(run -> run.ownership().coordinator().stream())
@@ -72,8 +85,8 @@ final class ArchiveMaintainer {
                 references.listDerivedGroups(state),
                 BlobReferences.listOptionalGroups(state),
                 busyNames,
-                claim -> claim.hasEnded(state));
-        long nowNanos = services.environment().getNanos();
+                claim -> claim.hasEnded(state),
+                isComplete);
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()
                 .collect(Collectors.toMap(Function.identity(), blob -> previous.getOrDefault(blob, nowNanos)));
@@ -81,14 +94,13 @@ final class ArchiveMaintainer {
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
         deleteObsoleteRecomputations(state, nowNanos);
-        if (!missingSinceNanos.isEmpty()) {
-            state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
-        }
+        state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
     }
 
     boolean needsRepair(RunBlobs run) {
         return run.histories().stream().anyMatch(this::isLost)
-                || (run.recomputesOutputs() && run.outputParts().stream().anyMatch(this::isLost));
+                || (run.recomputesOutputs()
+                        && (run.hasOutputDefect() || run.outputParts().stream().anyMatch(this::isLost)));
     }
 
     /** A run is repaired only while it is in the commit log. */
@@ -131,6 +143,7 @@ final class ArchiveMaintainer {
                         .isPresent();
             case OUTPUTS ->
                 !target.lacksOutputs()
+                        && OutputCoverage.findDefect(target).isEmpty()
                         && target.listBlobs().outputParts().stream().noneMatch(catalog::isMissing);
             case HISTORY -> target.listBlobs().histories().stream().noneMatch(catalog::isMissing);
             case RECOVERY -> false; // The target's coordinator decides.
@@ -144,10 +157,8 @@ final class ArchiveMaintainer {
     }
 
     private Optional<Command.Recompute> findOutputRepair(ClusterState state, RunRecord run) {
-        List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
-                .filter(part -> isLost(part.blob()))
-                .toList();
-        if ((lostParts.isEmpty() && !run.lacksOutputs())
+        OutputCoverage.TickRange ticks = findTicksWithoutOutputs(run).orElse(null);
+        if (ticks == null
                 || run.isInternal()
                 || !run.lifecycle().recomputesOutputs()
                 || !state.getRecomputations(run, Submission.Goal.OUTPUTS).isEmpty()
@@ -155,15 +166,22 @@ final class ArchiveMaintainer {
                         .anyMatch(other -> !other.lifecycle().hasFailure())) {
             return Optional.empty();
         }
-        int firstTick = lostParts.isEmpty()
-                ? run.getOutputTick() + 1
-                : lostParts.getFirst().firstTick();
-        int lastTick = lostParts.isEmpty()
-                ? run.getCommittedTick()
-                : lostParts.getLast().lastTick();
         return Optional.of(new Command.Recompute(
-                new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, firstTick),
-                run.getSpec().limitToScenario(firstTick, lastTick)));
+                new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, ticks.firstTick()),
+                run.getSpec().limitToScenario(ticks.firstTick(), ticks.lastTick())));
+    }
+
+    private Optional<OutputCoverage.TickRange> findTicksWithoutOutputs(RunRecord run) {
+        List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
+                .filter(part -> isLost(part.blob()))
+                .toList();
+        if (!lostParts.isEmpty()) {
+            return Optional.of(new OutputCoverage.TickRange(
+                    lostParts.getFirst().firstTick(), lostParts.getLast().lastTick()));
+        }
+        return run.lacksOutputs()
+                ? Optional.of(new OutputCoverage.TickRange(run.getOutputTick() + 1, run.getCommittedTick()))
+                : OutputCoverage.findDefect(run);
     }
 
     boolean isLost(BlobRef blob) {

@@ -41,8 +41,11 @@ public interface ClusterService {
 
     BlobCatalog getBlobCatalog();
 
-    /** Returns whether every blob that {@code state} refers to has all its copies on workers that are not drained. */
-    boolean areBlobsReplicated(ClusterState state);
+    /**
+     * Returns whether every blob that {@code state} refers to has all its copies on workers that are not drained, except
+     * for lost blobs that worker {@code workerName} is known not to hold.
+     */
+    boolean areBlobsReplicated(ClusterState state, String workerName);
 
     /** Has the workers generate a graph, for as long as the call is repeated at least every few seconds. */
     GenerationProgress requestGeneration(GeneratorSpec spec);

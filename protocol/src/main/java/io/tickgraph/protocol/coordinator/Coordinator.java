@@ -31,6 +31,8 @@ import io.tickgraph.protocol.run.TickTime;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.WorkerRegistry;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.Disk;
@@ -67,6 +69,7 @@ public final class Coordinator implements Node, ClusterService {
     private final BlobReferences references;
     private final BlobCatchUp catchUp;
     private final RunScheduler scheduler;
+    private final WorkerRegistrar registrar;
     private final GenerationCoordinator generation;
     private final Set<String> peerAddresses;
     private final Map<Long, RunCoordinator> runs = new TreeMap<>();
@@ -91,10 +94,11 @@ public final class Coordinator implements Node, ClusterService {
         blobs.setTransferScheduler(new TransferScheduler(PACED_BACKUP_BYTES_PER_SECOND, environment::getNanos));
         catalog = new BlobCatalog(environment, settings.identity(), directory);
         services = new RunServices(environment, engine, directory, catalog, log);
-        logBlobs = new LogBlobs(services, blobs, settings.coordinatorAddresses().size());
+        logBlobs = new LogBlobs(services, blobs, settings.voterCount());
         references = new BlobReferences(blobs, logBlobs);
         catchUp = new BlobCatchUp(environment, commitLog, references);
         scheduler = new RunScheduler(services);
+        registrar = new WorkerRegistrar(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
         peerAddresses.remove(settings.identity().address());
@@ -172,8 +176,10 @@ public final class Coordinator implements Node, ClusterService {
     }
 
     private void handleWorkerHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
-        directory.handleHeartbeat(heartbeat);
         log.observeWorker(heartbeat.worker().name(), heartbeat.witness());
+        if (!directory.handleHeartbeat(heartbeat)) {
+            return;
+        }
         long intervalNanos = directory.getWorkerHeartbeatIntervalNanos();
         if ((heartbeat.capacity().runs().isEmpty() && heartbeat.intervalNanos() == intervalNanos)
                 || !isActingLeader()
@@ -251,6 +257,7 @@ public final class Coordinator implements Node, ClusterService {
 
     private void scheduleRuns() {
         if (isActingLeader()) {
+            registrar.registerWorkers(log.getLocalState());
             scheduler.scheduleRuns(log.getLocalState());
         }
     }
@@ -324,15 +331,18 @@ public final class Coordinator implements Node, ClusterService {
     }
 
     @Override
-    public boolean areBlobsReplicated(ClusterState state) {
+    public boolean areBlobsReplicated(ClusterState state, String workerName) {
+        // A lost blob stays referenced, and must not keep a drain from ending unless the worker may be its holder.
+        boolean omitsMissingBlobs = catalog.hasInventory(workerName);
+        int minMachineCount = WorkerRegistry.limitReplicaCount(state, Submission.COMMIT_COPY_COUNT);
         return references.isComplete(state)
                 && Stream.concat(
                                 references.listInputGroups(state).stream(),
-                                references.listDerivedGroups(state).stream().map(this::omitMissingBlobs))
-                        .allMatch(catalog::isFullyReplicated);
+                                references.listDerivedGroups(state).stream())
+                        .map(group -> omitsMissingBlobs ? omitMissingBlobs(group) : group)
+                        .allMatch(group -> catalog.isFullyReplicated(group, minMachineCount));
     }
 
-    /** A lost snapshot stays referenced until it is requested, and must not keep a drain from ending. */
     private List<BlobRef> omitMissingBlobs(List<BlobRef> group) {
         return group.stream().filter(blob -> !catalog.isMissing(blob)).toList();
     }

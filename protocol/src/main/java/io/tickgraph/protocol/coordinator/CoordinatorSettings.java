@@ -7,19 +7,26 @@ import java.util.List;
  * The configuration of one coordinator process.
  *
  * @param coordinatorAddresses may include its own
+ * @param voterCount how many of those coordinators vote in the commit log
  * @param residentHistoryBytes the tick summaries of a run leave the commit log when they exceed this size
  * @param residentRunCount the finished runs beyond this number leave the commit log
  */
 public record CoordinatorSettings(
-        NodeIdentity identity, List<String> coordinatorAddresses, long residentHistoryBytes, int residentRunCount) {
+        NodeIdentity identity,
+        List<String> coordinatorAddresses,
+        int voterCount,
+        long residentHistoryBytes,
+        int residentRunCount) {
     public static final int DEFAULT_RESIDENT_RUN_COUNT = 256;
     private static final long DEFAULT_RESIDENT_HISTORY_BYTES = 1 << 20;
 
-    public CoordinatorSettings(NodeIdentity identity, List<String> coordinatorAddresses) {
-        this(identity, coordinatorAddresses, DEFAULT_RESIDENT_HISTORY_BYTES);
+    public CoordinatorSettings(NodeIdentity identity, List<String> coordinatorAddresses, int voterCount) {
+        this(identity, coordinatorAddresses, voterCount, DEFAULT_RESIDENT_HISTORY_BYTES, DEFAULT_RESIDENT_RUN_COUNT);
     }
 
-    public CoordinatorSettings(NodeIdentity identity, List<String> coordinatorAddresses, long residentHistoryBytes) {
-        this(identity, coordinatorAddresses, residentHistoryBytes, DEFAULT_RESIDENT_RUN_COUNT);
+    /** Creates the settings of a cluster in which every coordinator votes. */
+    public CoordinatorSettings(
+            NodeIdentity identity, List<String> coordinatorAddresses, long residentHistoryBytes, int residentRunCount) {
+        this(identity, coordinatorAddresses, coordinatorAddresses.size(), residentHistoryBytes, residentRunCount);
     }
 }

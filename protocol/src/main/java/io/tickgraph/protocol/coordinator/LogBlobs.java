@@ -44,12 +44,12 @@ final class LogBlobs {
     private final ThrottledLogger logger;
     private final int requiredCopyCount;
 
-    LogBlobs(RunServices services, BlobNode blobs, int coordinatorCount) {
+    LogBlobs(RunServices services, BlobNode blobs, int voterCount) {
         this.services = services;
         this.blobs = blobs;
         environment = services.environment();
         logger = new ThrottledLogger(LoggerFactory.getLogger(LogBlobs.class), environment::getNanos);
-        requiredCopyCount = Math.min(MAX_REQUIRED_COPY_COUNT, coordinatorCount / 2 + 1);
+        requiredCopyCount = Math.min(MAX_REQUIRED_COPY_COUNT, voterCount / 2 + 1);
     }
 
     boolean containsBlob(BlobRef blob) {

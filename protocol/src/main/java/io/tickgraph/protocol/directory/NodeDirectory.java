@@ -34,6 +34,10 @@ public final class NodeDirectory implements LiveNodes {
     private final Map<String, Received<ClusterMessage.CoordinatorHeartbeat>> coordinators = new TreeMap<>();
     private final Map<String, Set<String>> workerNamesByMachine = new HashMap<>();
     private final Set<String> disconnectedAddresses = new HashSet<>();
+
+    /** When the first heartbeat was ignored of each worker whose name another has. */
+    private final Map<NodeIdentity, Long> conflictStartNanos = new HashMap<>();
+
     private List<String> drainedWorkerNames = List.of();
 
     private List<NodeIdentity> liveWorkers = List.of();
@@ -49,8 +53,17 @@ public final class NodeDirectory implements LiveNodes {
         liveWorkersExpiryNanos = environment.getNanos();
     }
 
-    public void handleHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
+    /** Returns false, and ignores {@code heartbeat}, while a live worker at another address has the sender's name. */
+    public boolean handleHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         NodeIdentity worker = heartbeat.worker();
+        var owner = workers.get(worker.name());
+        if (owner != null
+                && isLive(owner)
+                && !owner.heartbeat().worker().address().equals(worker.address())) {
+            conflictStartNanos.putIfAbsent(worker, environment.getNanos());
+            return false;
+        }
+        conflictStartNanos.remove(worker);
         var previous = workers.put(worker.name(), new Received<>(heartbeat, environment.getNanos()));
         if (previous == null
                 || !previous.heartbeat().worker().equals(worker)
@@ -62,6 +75,15 @@ public final class NodeDirectory implements LiveNodes {
             disconnectedAddresses.remove(worker.address());
             liveWorkersExpiryNanos = environment.getNanos();
         }
+        return true;
+    }
+
+    /** Returns the worker with the name of {@code worker} that has kept sending heartbeats, so that it is no predecessor. */
+    public Optional<NodeIdentity> findNameOwner(NodeIdentity worker) {
+        Long startNanos = conflictStartNanos.get(worker);
+        return Optional.ofNullable(workers.get(worker.name()))
+                .filter(owner -> startNanos != null && owner.nanos() - startNanos > getTimeoutNanos(owner.heartbeat()))
+                .map(owner -> owner.heartbeat().worker());
     }
 
     public void handleHeartbeat(ClusterMessage.CoordinatorHeartbeat heartbeat) {

@@ -13,9 +13,8 @@ import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.WorkerRegistry;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,21 +112,29 @@ final class ActivityRecorder {
     }
 
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
-    boolean recordLayout(ClusterView view, Placement placement, Collection<String> poolNames, String waitReason) {
+    boolean recordLayout(ClusterView view, Placement placement, WorkerPool pool, String waitReason) {
         RunRecord run = proposer.getRun();
         List<Activity.ShardLayout> shards = placement.shards().stream()
                 .map(assignment -> describeShard(view, assignment))
                 .toList();
-        var layout = new RunChange.SetLayout(List.copyOf(poolNames), shards, waitReason);
+        var layout = new RunChange.SetLayout(
+                List.copyOf(pool.getNames()), shards, waitReason, computeReplicaCount(pool.countLiveMachines()));
         if (layout.equals(new RunChange.SetLayout(
                 run.activity().workerNames(),
                 run.activity().shards(),
-                run.activity().waitReason()))) {
+                run.activity().waitReason(),
+                run.submission().replicaCount()))) {
             return false;
         }
         proposer.addChange(layout);
-        return Math.min(poolNames.size(), Submission.FULL_REPLICA_COUNT)
-                > run.submission().replicaCount();
+        return layout.replicaCount() > run.submission().replicaCount();
+    }
+
+    private int computeReplicaCount(int machineCount) {
+        int currentCount = proposer.getRun().submission().replicaCount();
+        return machineCount > currentCount
+                ? Math.max(currentCount, WorkerRegistry.limitReplicaCount(proposer.getCluster(), machineCount))
+                : currentCount;
     }
 
     private Activity.ShardLayout describeShard(ClusterView view, ShardAssignment assignment) {

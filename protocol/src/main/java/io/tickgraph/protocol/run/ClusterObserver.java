@@ -88,6 +88,7 @@ final class ClusterObserver {
                 services.environment().getSettings().placement(),
                 new ClusterView.Requirements(
                         run.submission().getRequiredCopyCount(),
+                        run.submission().replicaCount(),
                         run.getSpec().verifiesAll(),
                         run.getSpec().executesTwice(),
                         run.lifecycle().suspension()),

@@ -181,7 +181,7 @@ final class PlacementDriver {
                     .map(worker -> " On " + worker.getName() + ": " + worker.getExecutorError())
                     .orElse("");
         }
-        return activity.recordLayout(view, getPlacement(), pool.getNames(), waitReason);
+        return activity.recordLayout(view, getPlacement(), pool, waitReason);
     }
 
     private boolean isAvailable(String workerName) {

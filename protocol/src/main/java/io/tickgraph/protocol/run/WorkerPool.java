@@ -5,6 +5,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.admission.AdmissionPlanner;
 import io.tickgraph.protocol.directory.WorkerSelector;
+import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
@@ -13,6 +14,7 @@ import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +59,17 @@ final class WorkerPool {
 
     Set<String> getNames() {
         return Collections.unmodifiableSet(poolNames);
+    }
+
+    /** Counts only machines that are live at the same time, since a new one may be the replacement of an absent one. */
+    int countLiveMachines() {
+        return (int) poolNames.stream()
+                .flatMap(name -> services.directory().findWorker(name).stream())
+                .filter(WorkerView::isLive)
+                .map(worker -> worker.identity().machine())
+                .distinct()
+                .limit(Submission.FULL_REPLICA_COUNT)
+                .count();
     }
 
     /** Polls the workers that have appeared since the last call, and returns whether the first plan should wait for more. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param formatVersion the highest format version of the applied commands, with 0 for version 1
  * @param fences the most recently fenced keys, oldest first
  * @param auditLog the most recent entries, oldest first
+ * @param workers ascending by name; empty before format version 4. See {@link WorkerRegistry}
  */
 public record ClusterState(
         long sequence,
@@ -28,9 +29,10 @@ public record ClusterState(
         int formatVersion,
         List<Fence> fences,
         RunCatalog catalog,
-        List<AuditEntry> auditLog) {
-    public static final ClusterState INITIAL =
-            new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of());
+        List<AuditEntry> auditLog,
+        List<WorkerRecord> workers) {
+    public static final ClusterState INITIAL = new ClusterState(
+            0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of(), List.of());
 
     /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -67,9 +69,10 @@ public record ClusterState(
         return formatVersion < 4;
     }
 
-    /** Returns the approximate encoded size of the runs. */
+    /** Returns the approximate encoded size of the runs and graphs. */
     public long estimateSizeBytes() {
-        return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum();
+        return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum()
+                + graphs.stream().mapToLong(GraphRecord::estimateRecordBytes).sum();
     }
 
     public Optional<GraphRecord> findGraph(String graphId) {
@@ -196,6 +199,10 @@ public record ClusterState(
         return copyWith(copy -> copy.drainedWorkerNames = value);
     }
 
+    ClusterState withWorkers(List<WorkerRecord> value) {
+        return copyWith(copy -> copy.workers = value);
+    }
+
     /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
     ClusterState advanceFences(List<FenceKey> keys) {
         if (isVersionOne()) {
@@ -235,7 +242,8 @@ public record ClusterState(
                 copy.formatVersion,
                 copy.fences,
                 copy.catalog,
-                copy.auditLog);
+                copy.auditLog,
+                copy.workers);
     }
 
     /** A mutable copy of the components. */
@@ -250,6 +258,7 @@ public record ClusterState(
         List<Fence> fences;
         RunCatalog catalog;
         List<AuditEntry> auditLog;
+        List<WorkerRecord> workers;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -262,6 +271,7 @@ public record ClusterState(
             fences = state.fences;
             catalog = state.catalog;
             auditLog = state.auditLog;
+            workers = state.workers;
         }
     }
 }

@@ -34,6 +34,9 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 state = SuspectTick.markRelatives(state, run);
             }
         }
+        if (previous.isBeforeVersionFour() && !state.isBeforeVersionFour()) {
+            state = WorkerRegistry.registerEarlierWorkers(state);
+        }
         return applyCommand(state, command);
     }
 
@@ -66,6 +69,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.Batch(List<Command> commands) -> applyCommands(state, commands);
             case Command.SetDrained drain ->
                 setDrained(state, drain).advanceFences(List.of(FenceKey.forWorker(drain.workerName())));
+            case Command.RegisterWorkers(List<WorkerRecord> workers) -> WorkerRegistry.registerWorkers(state, workers);
+            case Command.AdvanceFence(FenceKey key) -> state.advanceFences(List.of(key));
             case Command.AdmitRun admit ->
                 changeRun(
                         state,
@@ -90,6 +95,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                                 state,
                                 update.runId(),
                                 run -> RunUpdates.applyUpdate(
+                                        state,
                                         run,
                                         state.isBeforeVersionThree()
                                                 ? update
@@ -114,8 +120,11 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         if (state.findGraph(graph.id()).isPresent()) {
             return state;
         }
-        return state.withGraphs(
+        ClusterState registered = state.withGraphs(
                 Stream.concat(state.graphs().stream(), Stream.of(graph)).toList());
+        return state.isBeforeVersionFour()
+                ? registered
+                : registered.advanceFences(List.of(FenceKey.forGraph(graph.id())));
     }
 
     private static ClusterState deleteGraph(ClusterState state, String graphId) {
@@ -173,10 +182,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                     archive.findSnapshot(tick).map(Archive.Snapshot::frontier),
                     List.of());
         }
-        // A cluster whose workers have not yet started must not be taken for a small one.
-        int replicaCount = submit.machineCount() == 0
-                ? Submission.FULL_REPLICA_COUNT
-                : Math.min(submit.machineCount(), Submission.FULL_REPLICA_COUNT);
+        int replicaCount = WorkerRegistry.computeReplicaCount(state, submit.machineCount());
         var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())
                 .withLabels(submit.labels());
         return state.putRun(RunRecord.createQueued(state.nextRunId(), submission, progress, archive));
@@ -227,7 +233,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         } else {
             names.remove(drain.workerName());
         }
-        return state.withDrainedWorkers(List.copyOf(names));
+        return WorkerRegistry.limitRuns(state, state.withDrainedWorkers(List.copyOf(names)));
     }
 
     private static RunRecord admitRun(RunRecord run, Command.AdmitRun admit) {
@@ -260,6 +266,11 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         }
         return run.withOwnership(run.ownership().startNextEpoch(Optional.of(assign.coordinator())))
                 .withActivity(run.activity().addEvents(assign.events()));
+    }
+
+    /** Returns whether this release, or a later one, wrote the encoded state or command. */
+    public static boolean hasCurrentFormat(byte[] encoded) {
+        return VersionedCodec.getVersion(encoded) >= VersionedCodec.FORMAT_VERSION;
     }
 
     @Override

@@ -44,7 +44,7 @@ public sealed interface Command {
     /**
      * Queues a run on a registered graph, unless a run has the same {@code requestId}.
      *
-     * @param machineCount the number of machines with a known worker
+     * @param machineCount the number of machines with an undrained worker that the proposer has heard from
      */
     @StoredTag(0x163f892e)
     record SubmitRun(
@@ -142,6 +142,14 @@ public sealed interface Command {
     /** Moves all work off a worker, or lets it take work again. */
     @StoredTag(0x43561d72)
     record SetDrained(String workerName, boolean isDrained) implements Command {}
+
+    /** Adds workers to the {@link WorkerRegistry}, or changes their machines. */
+    @StoredTag(0x5d3a91c4)
+    record RegisterWorkers(List<WorkerRecord> workers) implements Command {}
+
+    /** Invalidates earlier reads of {@code key}, for a request whose effect the state already has. */
+    @StoredTag(0x2b6e07f9)
+    record AdvanceFence(FenceKey key) implements Command {}
 
     /** Starts a queued run on the named workers. */
     @StoredTag(0xca45130d)

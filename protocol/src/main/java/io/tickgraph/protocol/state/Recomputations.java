@@ -25,6 +25,9 @@ final class Recomputations {
         if (isStarted || (isForSnapshot && available.findSnapshot(tick).isPresent())) {
             return state;
         }
+        if (isForOutputs && !state.isBeforeVersionFour() && conflictsWithOutputs(state, target, purpose, tick)) {
+            return state;
+        }
         RunSpec spec = target.getSpec().getSpecAt(tick).truncateAfter(tick);
         int forkTick = spec.getForkTick();
         Optional<Archive.Snapshot> base =
@@ -45,13 +48,23 @@ final class Recomputations {
         // A snapshot carries the output rows that the target has not sealed yet.
         int sealedTick =
                 isForOutputs ? purpose.firstOutputTick() - 1 : target.archive().sealedTick();
-        var submission = new Submission(
-                "", target.submission().epochMillis(), spec, target.submission().replicaCount(), Optional.of(purpose));
+        int replicaCount =
+                WorkerRegistry.limitReplicaCount(state, target.submission().replicaCount());
+        var submission =
+                new Submission("", target.submission().epochMillis(), spec, replicaCount, Optional.of(purpose));
         return state.putRun(RunRecord.createQueued(
                 state.nextRunId(),
                 submission,
                 progress,
                 new Archive(base.stream().toList(), List.of(), sealedTick)));
+    }
+
+    /** The proposer may not have seen another repair of the outputs, or the parts that it has delivered. */
+    private static boolean conflictsWithOutputs(
+            ClusterState state, RunRecord target, Submission.Recomputation purpose, int tick) {
+        return OutputCoverage.splitsPart(target.archive(), purpose.firstOutputTick(), tick)
+                || state.getRecomputations(target.id()).stream()
+                        .anyMatch(run -> run.submission().hasGoal(Submission.Goal.OUTPUTS));
     }
 
     /** Applies the consequences that the retirement of run {@code runId} has for other runs. */
@@ -124,9 +137,12 @@ final class Recomputations {
         int tick = run.getSpec().finalTick();
         Optional<Archive.Snapshot> snapshot = run.archive().findSnapshot(tick);
         if (purpose.goal() == Submission.Goal.OUTPUTS && run.lifecycle().phase() == RunState.COMPLETED) {
-            target = target.withArchive(target.archive()
-                    .replaceOutputs(
-                            purpose.firstOutputTick(), tick, run.archive().outputParts()));
+            target = target.withArchive(deliverOutputs(
+                    state,
+                    target.archive(),
+                    purpose.firstOutputTick(),
+                    tick,
+                    run.archive().outputParts()));
         } else if (snapshot.isPresent() && purpose.goal() != Submission.Goal.HISTORY) {
             target = target.withArchive(target.archive().addSnapshot(snapshot.get(), target.getSpec()));
             if (target.isAwaitingSnapshot() && target.getCommittedTick() == tick) {
@@ -134,6 +150,17 @@ final class Recomputations {
             }
         }
         return state.putRun(target).removeRun(run.id());
+    }
+
+    /** Discards parts that would replace only some ticks of an existing one. The leader then starts another repair. */
+    private static Archive deliverOutputs(
+            ClusterState state, Archive archive, int firstTick, int lastTick, List<Archive.OutputPart> parts) {
+        if (state.isBeforeVersionFour()) {
+            return archive.replaceOutputs(firstTick, lastTick, parts);
+        }
+        return OutputCoverage.splitsPart(archive, firstTick, lastTick)
+                ? archive
+                : archive.replaceOutputs(firstTick, lastTick, OutputCoverage.extendParts(parts, firstTick, lastTick));
     }
 
     private static ClusterState deliverFailure(

@@ -10,4 +10,5 @@ public record RunBlobs(
         List<BlobRef> histories,
         List<List<BlobRef>> snapshots,
         List<BlobRef> outputParts,
-        boolean recomputesOutputs) {}
+        boolean recomputesOutputs,
+        boolean hasOutputDefect) {}

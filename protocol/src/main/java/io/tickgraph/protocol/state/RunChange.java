@@ -20,10 +20,18 @@ public sealed interface RunChange {
         }
     }
 
-    /** Records the current placement. */
+    /**
+     * Records the current placement.
+     *
+     * @param replicaCount the run's replica count is raised to this value; 0 before format version 4
+     */
     @StoredTag(0xab3af64a)
-    record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason)
-            implements RunChange {}
+    record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason, int replicaCount)
+            implements RunChange {
+        public SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason) {
+            this(workerNames, shards, waitReason, 0);
+        }
+    }
 
     /** Appends to the run's events. */
     @StoredTag(0x488ea92e)

@@ -76,7 +76,8 @@ public record RunRecord(
                         .toList(),
                 archive.snapshots().stream().map(Archive.Snapshot::shards).toList(),
                 archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
-                lifecycle.recomputesOutputs());
+                lifecycle.recomputesOutputs(),
+                OutputCoverage.findDefect(this).isPresent());
     }
 
     /** Returns whether the run was retired before its last output rows were stored, so that they must be recomputed. */

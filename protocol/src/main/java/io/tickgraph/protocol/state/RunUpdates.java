@@ -12,7 +12,7 @@ final class RunUpdates {
 
     private RunUpdates() {}
 
-    static RunRecord applyUpdate(RunRecord original, Command.UpdateRun update) {
+    static RunRecord applyUpdate(ClusterState state, RunRecord original, Command.UpdateRun update) {
         Ownership ownership = original.ownership();
         if (ownership.epoch() != update.epoch() || ownership.updateSequence() >= update.sequence()) {
             return original;
@@ -22,6 +22,9 @@ final class RunUpdates {
         for (RunChange change : update.changes()) {
             if (run.lifecycle().isLive() && run.ownership().epoch() == update.epoch()) {
                 run = applyChange(run, change);
+                if (change instanceof RunChange.SetLayout layout) {
+                    run = run.raiseReplicaCount(countMachines(state, layout));
+                }
             }
         }
         return run;
@@ -31,8 +34,7 @@ final class RunUpdates {
         return switch (change) {
             case RunChange.Commit commit -> applyCommit(run, commit);
             case RunChange.SetLayout layout ->
-                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards(), layout.waitReason()))
-                        .raiseReplicaCount(layout.workerNames().size());
+                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards(), layout.waitReason()));
             case RunChange.AddEvents added -> run.withActivity(run.activity().addEvents(added.events()));
             case RunChange.SetStall stall -> run.withLifecycle(run.lifecycle().withStall(stall.stall()));
             case RunChange.AddSnapshot added ->
@@ -51,6 +53,13 @@ final class RunUpdates {
                         ? retireRun(run, run.lifecycle().markRetired())
                         : run;
         };
+    }
+
+    /** A drain may have been committed since the proposer counted the machines. */
+    private static int countMachines(ClusterState state, RunChange.SetLayout layout) {
+        return state.isBeforeVersionFour()
+                ? layout.workerNames().size()
+                : WorkerRegistry.limitReplicaCount(state, Math.max(1, layout.replicaCount()));
     }
 
     private static RunRecord applyCommit(RunRecord run, RunChange.Commit commit) {

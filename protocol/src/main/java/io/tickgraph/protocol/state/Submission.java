@@ -8,7 +8,7 @@ import java.util.Optional;
  * The request that created a run.
  *
  * @param requestId chosen by the client, so that a retry starts no second run
- * @param replicaCount 3, or the most machines that the run has had if that is lower
+ * @param replicaCount 3, or fewer while the cluster has fewer machines; see {@link WorkerRegistry}
  * @param recomputation present in an internal run, which clients do not see
  */
 public record Submission(
@@ -20,6 +20,9 @@ public record Submission(
         RunLabels labels,
         Admission admission) {
     public static final int FULL_REPLICA_COUNT = 3;
+
+    /** The copies that a commit needs, unless the cluster has one machine. */
+    public static final int COMMIT_COPY_COUNT = 2;
 
     public Submission(
             String requestId, long epochMillis, RunSpec spec, int replicaCount, Optional<Recomputation> recomputation) {
@@ -64,7 +67,7 @@ public record Submission(
 
     /** Returns the number of machines on which a tick must be durable before it is committed. */
     public int getRequiredCopyCount() {
-        return Math.min(2, replicaCount);
+        return Math.min(COMMIT_COPY_COUNT, replicaCount);
     }
 
     public boolean hasGoal(Goal goal) {

@@ -177,7 +177,13 @@ final class BlobCluster implements LiveNodes {
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
                     leader.catalog.maintainBlobs(
-                            stateSequence, inputs, derived, optional, busyCoordinatorNames, endedClaims::contains);
+                            stateSequence,
+                            inputs,
+                            derived,
+                            optional,
+                            busyCoordinatorNames,
+                            endedClaims::contains,
+                            true);
                 });
             }
         }

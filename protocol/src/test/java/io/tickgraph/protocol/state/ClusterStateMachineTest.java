@@ -151,6 +151,13 @@ class ClusterStateMachineTest {
     }
 
     @Test
+    void countsGraphManifestsInItsSize() {
+        long sizeBytes = fixture.state.estimateSizeBytes();
+        fixture.applyCommand(new Command.RegisterGraph(new GraphRecord("large", " ".repeat(1 << 20), List.of())));
+        assertEquals(sizeBytes + (1 << 20), fixture.state.estimateSizeBytes());
+    }
+
+    @Test
     void keepsGraphUntilItsRunsAreDeleted() {
         fixture.applyCommand(new Command.DeleteGraph("graph"));
         assertEquals(1, fixture.state.graphs().size());

@@ -10,7 +10,7 @@ import java.util.List;
  * @param committedTick -1 before tick 0
  * @param verifiedTick the last committed tick through which every tick was executed twice with one result, or -1
  * @param coordinator the process that coordinates the run, or last did; empty while it is queued
- * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
+ * @param replicaCount the copies of each shard; below 3 if the cluster has, or had when the run ended, fewer machines
  * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
  * @param firstSuspectTick the first committed tick that another execution did not reproduce, or -1
  * @param parentRunId the run that was forked, which may have been deleted; -1 if there is none or it is unknown

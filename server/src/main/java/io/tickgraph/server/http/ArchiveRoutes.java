@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.OutputCoverage;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
@@ -75,8 +76,11 @@ final class ArchiveRoutes {
         RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
         List<Archive.OutputPart> parts =
                 run.archive().truncateAfter(run.getLastTrustedTick()).outputParts();
-        String reason =
-                describeMissing(parts.stream().map(Archive.OutputPart::blob).toList());
+        String reason = OutputCoverage.findDefect(run)
+                .map(ticks -> "The output files do not cover each of the ticks " + ticks.firstTick() + ".."
+                        + ticks.lastTick() + " exactly once")
+                .orElseGet(() -> describeMissing(
+                        parts.stream().map(Archive.OutputPart::blob).toList()));
         Lifecycle lifecycle = run.lifecycle();
         boolean isSealing = lifecycle.phase().isTerminal()
                 && lifecycle.recomputesOutputs()

@@ -67,7 +67,33 @@ final class ClusterGateway {
             FenceKey key,
             Predicate<ClusterState> isApplied,
             Function<ClusterState, Command> createCommand) {
+        return proposeFenced(readState(), clientSequence, key, isApplied, createCommand);
+    }
+
+    /**
+     * Like {@link #proposeFenced}, for a change that another request can reverse. If the state already has the change, this
+     * still advances the fence, so that an earlier request for the opposite cannot take effect afterwards.
+     */
+    ClusterState proposeReversible(
+            OptionalLong clientSequence,
+            FenceKey key,
+            Predicate<ClusterState> isApplied,
+            Function<ClusterState, Command> createCommand) {
         ClusterState state = readState();
+        long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
+        if (isApplied.test(state) && !state.isFenced(sequence, List.of(key))) {
+            state = proposeCommand(new Command.Fenced(sequence, new Command.AdvanceFence(key), List.of(key)));
+        }
+        return proposeFenced(state, clientSequence, key, isApplied, createCommand);
+    }
+
+    private ClusterState proposeFenced(
+            ClusterState firstState,
+            OptionalLong clientSequence,
+            FenceKey key,
+            Predicate<ClusterState> isApplied,
+            Function<ClusterState, Command> createCommand) {
+        ClusterState state = firstState;
         for (int attempt = 0; !isApplied.test(state); attempt++) {
             long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
             if (attempt == MAX_FENCED_ATTEMPTS || state.isFenced(sequence, List.of(key))) {

@@ -12,7 +12,6 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.api.ClusterStatus;
-import io.tickgraph.server.api.DrainStatus;
 import io.tickgraph.server.api.Readiness;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -61,17 +60,12 @@ final class ClusterRoutes {
     private void describeDrain(Context context) {
         ClusterState state = cluster.readState();
         String name = requireWorkerName(context, state);
-        var loads = new WorkerLoads(state);
-        context.json(new DrainStatus(
-                state.drainedWorkerNames().contains(name),
-                loads.getShardCount(name),
-                loads.getReplicaCount(name),
-                cluster.queryService(service -> service.areBlobsReplicated(state))));
+        context.json(cluster.queryService(service -> DrainProgress.describeDrain(service, state, name)));
     }
 
     private void setDrained(Context context, boolean isDrained) {
         String name = requireWorkerName(context, cluster.readState());
-        cluster.proposeFenced(
+        cluster.proposeReversible(
                 Requests.findClientSequence(context),
                 FenceKey.forWorker(name),
                 state -> state.drainedWorkerNames().contains(name) == isDrained,
@@ -82,6 +76,7 @@ final class ClusterRoutes {
     private String requireWorkerName(Context context, ClusterState state) {
         String name = context.pathParam("worker");
         boolean isKnown = state.drainedWorkerNames().contains(name)
+                || state.workers().stream().anyMatch(worker -> worker.name().equals(name))
                 || cluster.queryService(ClusterService::getWorkers).stream()
                         .anyMatch(worker -> worker.identity().name().equals(name));
         if (!isKnown) {

@@ -88,19 +88,21 @@ final class ControlRoutes {
         long runId = Requests.parseRunId(context);
         String user = Objects.requireNonNullElse(context.queryParam("user"), "");
         RunLabels.checkText("user", user);
-        return cluster.proposeFenced(Requests.findClientSequence(context), FenceKey.forRun(runId), isApplied, state -> {
-            RunLabels labels = runs.requireRun(state, runId).submission().labels();
-            LOGGER.info(
-                    "user='{}' at {} requests action='{}' for runId={} of owner='{}'",
-                    user,
-                    context.ip(),
-                    action,
-                    runId,
-                    labels.owner());
-            var entry = new AuditEntry(
-                    System.currentTimeMillis(), user, action, runId, labels.withSource(ScenarioSource.NONE));
-            return runs.prependRestoration(state, runId, new Command.Audited(entry, command));
-        });
+        return cluster.proposeReversible(
+                Requests.findClientSequence(context), FenceKey.forRun(runId), isApplied, state -> {
+                    RunLabels labels =
+                            runs.requireRun(state, runId).submission().labels();
+                    LOGGER.info(
+                            "user='{}' at {} requests action='{}' for runId={} of owner='{}'",
+                            user,
+                            context.ip(),
+                            action,
+                            runId,
+                            labels.owner());
+                    var entry = new AuditEntry(
+                            System.currentTimeMillis(), user, action, runId, labels.withSource(ScenarioSource.NONE));
+                    return runs.prependRestoration(state, runId, new Command.Audited(entry, command));
+                });
     }
 
     private void listAuditEntries(Context context) {

@@ -63,16 +63,26 @@ final class GraphRoutes {
     private void registerGraph(Context context) throws IOException {
         GraphManifest manifest = GraphManifest.parseJson(new String(Requests.readBody(context), UTF_8));
         GraphRecord graph = RunSpecs.createGraphRecord(manifest);
-        ClusterState result = cluster.proposeFenced(
+        ClusterState result = cluster.proposeReversible(
                 Requests.findClientSequence(context),
                 FenceKey.forGraph(graph.id()),
                 state -> state.findGraph(graph.id()).isPresent(),
                 state -> {
+                    checkCapacity(state, graph);
                     blobs.replicateBlobs(graph.listBlobs());
                     return new Command.Fenced(
                             state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));
                 });
         context.json(describeGraph(result, manifest));
+    }
+
+    private static void checkCapacity(ClusterState state, GraphRecord graph) {
+        long sizeBytes = state.estimateSizeBytes() + graph.estimateRecordBytes();
+        if (sizeBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
+            throw new ConflictResponse("With this graph's manifest, the commit log would hold " + (sizeBytes >> 20)
+                    + " MiB, the limit is " + (ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION >> 20)
+                    + " MiB. Delete graphs or runs");
+        }
     }
 
     private void requestGeneration(Context context) throws IOException {
@@ -83,7 +93,7 @@ final class GraphRoutes {
 
     private void deleteGraph(Context context) {
         String graphId = context.pathParam("graph");
-        cluster.proposeFenced(
+        cluster.proposeReversible(
                 Requests.findClientSequence(context),
                 FenceKey.forGraph(graphId),
                 state -> state.findGraph(graphId).isEmpty(),

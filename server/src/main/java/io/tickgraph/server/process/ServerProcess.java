@@ -120,6 +120,8 @@ public final class ServerProcess {
                 dataDirectory.getCommitLogPath(),
                 credentials,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+        UpgradeCheck.checkCommitLog(
+                dataDirectory.getCommitLogPath(), dataDirectory.getStorePath(), credentials.clusterId());
         var commitLog =
                 addResource(new RatisCommitLog<>(raftSettings, new ClusterStateMachine(), runtime, runtime::halt));
         commitLog.setJoinCondition(() -> false);
@@ -128,7 +130,10 @@ public final class ServerProcess {
                 new LocalDisk(dataDirectory.getStorePath()),
                 engine,
                 commitLog,
-                new CoordinatorSettings(identity, options.config().listTransportAddresses()));
+                new CoordinatorSettings(
+                        identity,
+                        options.config().listTransportAddresses(),
+                        options.config().mapVoterAddresses().size()));
         commitLog.setJoinCondition(coordinator::hasCaughtUp);
         runtime.start(coordinator);
         var apiOptions = new HttpApi.Options(bindHost, apiPort, Tls.isRequiredFor(options.host()), credentials);

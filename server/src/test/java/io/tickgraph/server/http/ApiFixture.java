@@ -43,6 +43,11 @@ final class ApiFixture implements AutoCloseable {
             .build();
 
     ApiFixture(Path directory) throws IOException {
+        this(directory, false);
+    }
+
+    /** @param hasStoppedNonVoter whether the coordinator is configured with a second one that never answers */
+    ApiFixture(Path directory, boolean hasStoppedNonVoter) throws IOException {
         var options = new NodeRuntime.Options("127.0.0.1", "127.0.0.1", 0, CREDENTIALS, 1);
         coordinatorRuntime = new NodeRuntime(options, Messages.CODEC);
         workerRuntime = new NodeRuntime(options, Messages.CODEC);
@@ -55,7 +60,12 @@ final class ApiFixture implements AutoCloseable {
                 engine,
                 commitLog,
                 new CoordinatorSettings(
-                        new NodeIdentity("coordinator", "machine-0", addresses.getFirst(), 1), addresses, 0, 0));
+                        new NodeIdentity("coordinator", "machine-0", addresses.getFirst(), 1),
+                        // The worker ignores the messages for a coordinator.
+                        hasStoppedNonVoter ? List.of(addresses.getFirst(), workerRuntime.getAddress()) : addresses,
+                        1,
+                        0,
+                        0));
         coordinatorRuntime.start(coordinator);
         workerRuntime.start(new Worker(
                 workerRuntime,

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.placement;
 import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,9 +28,23 @@ public record ClusterView(
         LoadEstimate load,
         Blobs blobs) {
 
-    /** What the run demands of every shard. */
+    /**
+     * What the run demands of every shard.
+     *
+     * @param copyCount the replicas that a commit needs
+     * @param replicaCount the replicas that the machines of the cluster can hold, reachable or not
+     */
     public record Requirements(
-            int copyCount, boolean verifiesAll, boolean executesTwice, Lifecycle.Suspension suspension) {}
+            int copyCount,
+            int replicaCount,
+            boolean verifiesAll,
+            boolean executesTwice,
+            Lifecycle.Suspension suspension) {
+        public Requirements(
+                int copyCount, boolean verifiesAll, boolean executesTwice, Lifecycle.Suspension suspension) {
+            this(copyCount, Submission.FULL_REPLICA_COUNT, verifiesAll, executesTwice, suspension);
+        }
+    }
 
     /**
      * One shard. Its ticks are those of its positions, which stay behind while it sleeps.
@@ -56,6 +71,16 @@ public record ClusterView(
 
     public WorkerHealth getHealth(ShardMember member) {
         return getWorker(member).health();
+    }
+
+    /** Counts the machines with a healthy worker, up to the full replica count. */
+    int countHealthyMachines() {
+        return (int) getWorkers().stream()
+                .filter(worker -> worker.health().isHealthy())
+                .map(WorkerState::machine)
+                .distinct()
+                .limit(Submission.FULL_REPLICA_COUNT)
+                .count();
     }
 
     public ShardSize getSize(int shard) {

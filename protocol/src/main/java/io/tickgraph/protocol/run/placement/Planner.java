@@ -169,6 +169,10 @@ public final class Planner {
             }
             if (view.getRequiredTick(shard) >= 0) {
                 assignment = replicas.addMissingMembers(primaries.ensureSource(assignment));
+            } else if (assignment
+                    .findMember(member -> view.getHealth(member).isAvoided())
+                    .isPresent()) {
+                assignment = ShardAssignment.createEmpty(shard); // The shard has no state to move.
             }
             occupancy.setAssignment(replicas.removeSurplusMember(replicas.releaseOrphanedReplicas(assignment)));
         }

@@ -68,12 +68,13 @@ final class PrimaryRule {
                 .orElseGet(() -> copyToWorkerWithMemory(demoted));
     }
 
-    /** Makes a holder the source of a shard without a primary, so that other members can copy its replica. */
+    /** Makes a holder the source of a shard without a primary, so that other members can copy its replica. A source is never removed, so an avoided worker is the last choice. */
     ShardAssignment ensureSource(ShardAssignment assignment) {
         return view.getWorkers().stream()
                 .filter(worker -> view.holdsState(worker, assignment.shard()))
                 .max(Comparator.<WorkerState, Boolean>comparing(
-                                worker -> worker.name().equals(assignment.sourceName()))
+                                worker -> !worker.health().isAvoided())
+                        .thenComparing(worker -> worker.name().equals(assignment.sourceName()))
                         .thenComparing(
                                 worker -> assignment.findMemberOn(worker.name()).isPresent()))
                 .map(holder -> assignment.withSource(holder.name(), view))

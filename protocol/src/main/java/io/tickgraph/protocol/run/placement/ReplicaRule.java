@@ -28,6 +28,9 @@ final class ReplicaRule {
 
     private final long targetRackCount;
 
+    /** The number of machines that must be in sync before a drained member leaves. */
+    private final int drainTargetCount;
+
     /** The shards of which a worker that is no member has a replica. */
     private final BitSet orphanedShards = new BitSet();
 
@@ -45,6 +48,7 @@ final class ReplicaRule {
                 .distinct()
                 .limit(FULL_REPLICA_COUNT)
                 .count();
+        drainTargetCount = Math.max(view.requirements().replicaCount(), view.countHealthyMachines());
         for (WorkerState worker : view.getWorkers()) {
             Set<Integer> memberShards = occupancy.getMemberShards(worker);
             if (worker.health().isAvailable()) {
@@ -111,8 +115,11 @@ final class ReplicaRule {
                         : Stall.Resource.DISK);
     }
 
-    /** Removes one member that three healthy replicas make unnecessary. */
+    /** Removes one member that the healthy replicas make unnecessary. */
     ShardAssignment removeSurplusMember(ShardAssignment assignment) {
+        if (drainTargetCount < FULL_REPLICA_COUNT) {
+            return removeDrainedMember(assignment);
+        }
         if (assignment.members().size() <= FULL_REPLICA_COUNT) {
             return assignment;
         }
@@ -132,6 +139,16 @@ final class ReplicaRule {
                                 .getMemberShards(view.getWorker(member))
                                 .size()))
                 .map(member -> assignment.withoutMember(member).withFullReplication(true))
+                .orElse(assignment);
+    }
+
+    /** With fewer than three machines, a drained member leaves once each is in sync. It keeps its files. */
+    private ShardAssignment removeDrainedMember(ShardAssignment assignment) {
+        return assignment
+                .findMember(member -> view.getHealth(member).hasImpairment(WorkerHealth.Impairment.DRAINED)
+                        && isRemovable(assignment, member)
+                        && countCompleteMachines(assignment) >= drainTargetCount)
+                .map(assignment::withoutMember)
                 .orElse(assignment);
     }
 
@@ -253,10 +270,14 @@ final class ReplicaRule {
     }
 
     private boolean hasFullCount(ShardAssignment assignment) {
+        return countCompleteMachines(assignment) >= FULL_REPLICA_COUNT;
+    }
+
+    private int countCompleteMachines(ShardAssignment assignment) {
         Predicate<ShardMember> isComplete = member -> view.getHealth(member).isHealthy()
                 && view.getWorker(member).placementVersion() >= member.firstVersion()
                 && view.isInSync(view.getWorker(member), assignment.shard());
-        return listMachines(assignment, isComplete).size() >= FULL_REPLICA_COUNT;
+        return listMachines(assignment, isComplete).size();
     }
 
     private List<String> listMachines(ShardAssignment assignment, Predicate<ShardMember> condition) {

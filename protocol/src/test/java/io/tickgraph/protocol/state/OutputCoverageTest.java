@@ -1,0 +1,132 @@
+package io.tickgraph.protocol.state;
+
+import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
+import static io.tickgraph.protocol.state.StateFixture.createCommit;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.protocol.state.OutputCoverage.TickRange;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Repairs of the output parts of run 1, which has parts of the ticks 0..3, 4..6 and 7..8, and no later rows. */
+class OutputCoverageTest {
+    private static final List<BlobRef> BLOBS = List.of(new BlobRef("1".repeat(64), 1));
+    private static final int LAST_OUTPUT_TICK = 8;
+
+    private StateFixture fixture = completeRun(VersionedCodec.FORMAT_VERSION);
+
+    @Test
+    void acceptsLastTicksWithoutRowsInRunAndFork() {
+        assertEquals(Optional.empty(), findDefect(1));
+        long forkId = fixture.submitRun(Optional.of(new Command.ForkPoint(1, 9)));
+        RunRecord fork = fixture.getRun(forkId).withHistory(fixture.getRun(1).getHistory());
+        var part = new Archive.OutputPart(BLOBS.getFirst(), 10, 10, "");
+        assertEquals(
+                Optional.empty(),
+                OutputCoverage.findDefect(fork.withArchive(fork.archive().replaceOutputs(10, 10, List.of(part)))));
+    }
+
+    @Test
+    void startsOneRepairAtATime() {
+        requestRepair(0, 3);
+        requestRepair(0, 6);
+        assertEquals(1, fixture.state.getRecomputations(1).size());
+    }
+
+    @Test
+    void ignoresDelayedRepairOfSomeTicksOfAPart() {
+        finishRepair(requestRepair(0, 6), 0, 6, 6);
+        requestRepair(0, 3);
+        assertEquals(List.of(), fixture.state.getRecomputations(1));
+    }
+
+    @Test
+    void discardsOverlappingRepairThatVersionThreeStarted() {
+        fixture = completeRun(3);
+        long shortRunId = requestRepair(0, 3);
+        finishRepair(requestRepair(0, 6), 0, 6, 6);
+        upgradeFixture();
+        finishRepair(shortRunId, 0, 3, 3);
+        assertEquals(List.of("0..6", "7..8"), listParts());
+    }
+
+    @Test
+    void findsAndRepairsGapThatVersionThreeStored() {
+        storeGap(0, 3, 6);
+        assertEquals(List.of("0..3", "7..8"), listParts());
+        assertEquals(Optional.of(new TickRange(4, 8)), findDefect(1));
+        finishRepair(requestRepair(4, 8), 4, 8, 8);
+        assertEquals(Optional.empty(), findDefect(1));
+    }
+
+    @Test
+    void findsGapAfterLastPart() {
+        storeGap(4, 6, 8);
+        assertEquals(Optional.of(new TickRange(7, 8)), findDefect(1));
+    }
+
+    @Test
+    void repairCoversItsLastTicksWithoutRows() {
+        finishRepair(requestRepair(0, 6), 0, 4, 6);
+        assertEquals(List.of("0..6", "7..8"), listParts());
+    }
+
+    private static StateFixture completeRun(int entryVersion) {
+        var cluster = new StateFixture(entryVersion);
+        var frontier = new Frontier(FINAL_TICK, new long[0], List.of(), 0, 0, LAST_OUTPUT_TICK);
+        cluster.updateRun(
+                cluster.startNewRun(),
+                createCommit(0, FINAL_TICK),
+                new RunChange.SealOutputs(0, 3, BLOBS),
+                new RunChange.SealOutputs(4, 6, BLOBS),
+                new RunChange.SealOutputs(7, LAST_OUTPUT_TICK, BLOBS),
+                new RunChange.Complete(),
+                new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of())),
+                new RunChange.Retire());
+        return cluster;
+    }
+
+    /** Under format version 3, delivers the longer of two repairs first. */
+    private void storeGap(int firstTick, int shortLastTick, int longLastTick) {
+        fixture = completeRun(3);
+        long shortRunId = requestRepair(firstTick, shortLastTick);
+        finishRepair(requestRepair(firstTick, longLastTick), firstTick, longLastTick, longLastTick);
+        finishRepair(shortRunId, firstTick, shortLastTick, shortLastTick);
+        upgradeFixture();
+    }
+
+    private void upgradeFixture() {
+        ClusterState state = fixture.state;
+        fixture = new StateFixture();
+        fixture.state = state;
+    }
+
+    private long requestRepair(int firstTick, int lastTick) {
+        long runId = fixture.state.nextRunId();
+        fixture.applyCommand(
+                new Command.Recompute(new Submission.Recomputation(1, Submission.Goal.OUTPUTS, firstTick), lastTick));
+        return runId;
+    }
+
+    private void finishRepair(long runId, int firstTick, int lastSealedTick, int lastTick) {
+        fixture.startRun(runId);
+        fixture.updateRun(
+                runId,
+                createCommit(0, lastTick),
+                new RunChange.SealOutputs(firstTick, lastSealedTick, BLOBS),
+                new RunChange.Complete(),
+                new RunChange.Retire());
+    }
+
+    private Optional<TickRange> findDefect(long runId) {
+        return OutputCoverage.findDefect(fixture.getRun(runId));
+    }
+
+    private List<String> listParts() {
+        return fixture.getRun(1).archive().outputParts().stream()
+                .map(part -> part.firstTick() + ".." + part.lastTick())
+                .toList();
+    }
+}

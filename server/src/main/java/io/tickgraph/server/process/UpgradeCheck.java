@@ -1,0 +1,114 @@
+package io.tickgraph.server.process;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.jar.ModelClassLoader;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.server.raft.StoredState;
+import io.tickgraph.storage.BlobFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses an upgrade that would lose output rows. Rows that are in no output part can be obtained only by executing their
+ * ticks again, which this release cannot do for a run with a corrected rule.
+ */
+final class UpgradeCheck {
+    private UpgradeCheck() {}
+
+    /** Must precede the start of the commit log, after which the earlier release cannot open it. */
+    static void checkCommitLog(Path commitLogDirectory, Path storeDirectory, long clusterId) throws IOException {
+        if (!Files.isDirectory(commitLogDirectory)) {
+            return;
+        }
+        try (Stream<Path> memberDirectories = Files.list(commitLogDirectory)) {
+            for (Path directory : memberDirectories.toList()) {
+                for (ClusterState state : readEarlierState(directory, clusterId)) {
+                    checkState(state, storeDirectory);
+                }
+            }
+        }
+    }
+
+    static void checkState(ClusterState state, Path storeDirectory) throws IOException {
+        var runIds = new ArrayList<Long>();
+        for (RunRecord run : state.runs()) {
+            if (!run.isInternal()
+                    && run.lifecycle().recomputesOutputs()
+                    && run.getOutputTick() < run.getCommittedTick()
+                    && usesCorrectedRule(state, run, storeDirectory)) {
+                runIds.add(run.id());
+            }
+        }
+        if (!runIds.isEmpty()) {
+            throw new InvalidInputException("Cannot upgrade without losing output rows of the runs " + runIds
+                    + ", which use a rule that has since been corrected and cannot be continued. Nothing was changed. "
+                    + "Start the earlier release again, execute 'tickgraph cancel' and then 'tickgraph results' for each "
+                    + "of these runs, and repeat the upgrade. If the other coordinators already run this release, start "
+                    + "this one with an empty data directory instead");
+        }
+    }
+
+    /** Returns nothing for a log that this release has written to, or a damaged one, which the commit log reports. */
+    private static List<ClusterState> readEarlierState(Path memberDirectory, long clusterId) {
+        try {
+            return StoredState.readState(
+                            memberDirectory,
+                            clusterId,
+                            new ClusterStateMachine(),
+                            ClusterStateMachine::hasCurrentFormat)
+                    .stream()
+                    .toList();
+        } catch (IOException | RuntimeException exception) {
+            LoggerFactory.getLogger(UpgradeCheck.class)
+                    .warn("Cannot check {} for an upgrade: {}", memberDirectory, exception.toString());
+            return List.of();
+        }
+    }
+
+    /** Considers the scenarios of the ticks whose rows are in no output part. */
+    private static boolean usesCorrectedRule(ClusterState state, RunRecord run, Path storeDirectory)
+            throws IOException {
+        GraphManifest graph = GraphManifest.parseJson(
+                state.findGraph(run.getSpec().graphId()).orElseThrow().manifestJson());
+        for (RunSpec spec : run.getSpec().getSpecAt(run.getCommittedTick()).listLineage()) {
+            if (usesCorrectedRule(spec, graph, storeDirectory)) {
+                return true;
+            }
+            if (spec.getForkTick() <= run.getOutputTick()) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    /** Executes no code of a jar. If this coordinator has no copy of the jar, the one that has it decides. */
+    private static boolean usesCorrectedRule(RunSpec spec, GraphManifest graph, Path storeDirectory)
+            throws IOException {
+        Scenario scenario = Scenario.parseJson(spec.resolveScenarioJson());
+        if (spec.modelJar().isPresent()) {
+            Path jar = storeDirectory.resolve(BlobFiles.getPath(spec.modelJar().get()));
+            return ModelLoader.hasUnrewrittenJar(scenario)
+                    && Files.exists(jar)
+                    && new ModelClassLoader(Files.readAllBytes(jar))
+                            .findCorrectedCall()
+                            .isPresent();
+        }
+        try {
+            ModelLoader.loadModel(scenario, graph, new byte[0]).checkExecutable();
+            return false;
+        } catch (InvalidInputException _) {
+            return true;
+        }
+    }
+}

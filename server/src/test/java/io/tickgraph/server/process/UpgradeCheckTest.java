@@ -1,0 +1,92 @@
+package io.tickgraph.server.process;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.server.api.RunSpecs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpgradeCheckTest {
+    /** Release 0.2.0 counted other people as {@code detected} if an isolation had {@code where}. */
+    private static final String CORRECTED_SETTING = ",\"where\":{\"age\":{\"min\":65}}";
+
+    private static final String SCENARIO = """
+            {"format_version":2,"seed":1,"ticks":10,"model":{"name":"epidemic","states":["S","I"],
+            "transmissions":[{"from":"S","to":"I","contact":"I","probability":0.02}],
+            "seeds":[{"tick":0,"state":"I","fraction":0.1}],
+            "interventions":[{"type":"isolation","states":"I","duration":1,"probability":0.05%s}],
+            "outputs":{"transitions":true,"interventions":true}}}""";
+
+    @TempDir
+    private Path directory;
+
+    private ClusterState state = ClusterState.INITIAL;
+
+    @Test
+    void refusesRunWithCorrectedRuleUntilItsRowsAreSealed() throws IOException {
+        commitTickWithRows(CORRECTED_SETTING);
+        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state, directory));
+        assertTrue(error.toString().contains("output rows of the runs [1]"), error::toString);
+
+        applyChange(new RunChange.SealOutputs(0, 0, List.of()));
+        assertDoesNotThrow(() -> UpgradeCheck.checkState(state, directory));
+    }
+
+    @Test
+    void acceptsUnsealedRowsOfRunThatCanContinue() throws IOException {
+        commitTickWithRows("");
+        assertDoesNotThrow(() -> UpgradeCheck.checkState(state, directory));
+    }
+
+    private void commitTickWithRows(String isolationSetting) throws IOException {
+        Path graphDirectory = directory.resolve("graph");
+        new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 1000, 1, 1)).writeGraph(graphDirectory);
+        GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(graphDirectory));
+        var spec = new RunSpec(
+                graph.id(),
+                SCENARIO.replace("%s", isolationSetting),
+                Optional.empty(),
+                new byte[0],
+                10,
+                List.of(),
+                false,
+                new long[1],
+                new long[1],
+                Optional.empty());
+        applyCommand(new Command.RegisterGraph(graph));
+        applyCommand(new Command.SubmitRun("request", 0, spec, 1, Optional.empty()));
+        applyCommand(new Command.AdmitRun(1, List.of()));
+        applyChange(new RunChange.Commit(
+                List.of(new TickSummary(0, 0, new long[0], 0, 0, 1)),
+                new Frontier(0, new long[0], List.of(), 0, 0, 0),
+                TickTimings.ZERO));
+    }
+
+    private void applyChange(RunChange change) {
+        applyCommand(new Command.UpdateRun(1, 0, state.sequence(), List.of(change)));
+    }
+
+    private void applyCommand(Command command) {
+        state = new ClusterStateMachine().apply(state, new Command.FromVersionTwo(command));
+    }
+}
