@@ -11,6 +11,12 @@ public final class GroupDeltas {
     private static final List<GroupTrigger.Measure> MEASURES = List.of(GroupTrigger.Measure.values());
 
     private final Long2LongOpenHashMap deltasByKey = new Long2LongOpenHashMap(0);
+    private final boolean encodesNetEffects;
+
+    /** With {@code encodesNetEffects}, sums of 0 are omitted; see {@link io.tickgraph.engine.NetEffects}. */
+    public GroupDeltas(boolean encodesNetEffects) {
+        this.encodesNetEffects = encodesNetEffects;
+    }
 
     public void addDelta(GroupTrigger trigger, long group, GroupTrigger.Measure measure, long delta) {
         long row = (long) trigger.index() * GroupTrigger.GROUP_COUNT + trigger.checkGroup(group);
@@ -27,6 +33,7 @@ public final class GroupDeltas {
                         deltasByKey
                                 .keySet()
                                 .longStream()
+                                .filter(key -> !encodesNetEffects || deltasByKey.get(key) != 0)
                                 .sorted()
                                 .flatMap(key -> LongStream.of(key, deltasByKey.get(key))))
                 .toArray();

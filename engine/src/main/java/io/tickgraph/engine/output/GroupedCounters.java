@@ -4,12 +4,14 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
@@ -23,6 +25,9 @@ final class GroupedCounters {
     private final int keyLength;
     private final int rowLength;
     private final boolean hasComputedKeys;
+
+    /** See {@link NetEffects}. */
+    private final boolean encodesNetEffects;
 
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
@@ -57,7 +62,8 @@ final class GroupedCounters {
     /** The block whose groups are in {@link #batchRows}, so that consecutive additions by column look them up once. */
     private @Nullable OutputRows resolvedBlock;
 
-    GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
+    GroupedCounters(CounterTable table, int counterCount, GraphShard graph, boolean encodesNetEffects) {
+        this.encodesNetEffects = encodesNetEffects;
         this.table = table;
         this.graph = graph;
         hasComputedKeys = !table.groupFunctions().isEmpty();
@@ -72,7 +78,11 @@ final class GroupedCounters {
     }
 
     boolean isEmpty() {
-        return batchSize == 0 && groupCount == 0;
+        if (batchSize == 0 && groupCount == 0) {
+            return true;
+        }
+        applyBatch();
+        return streamEncodedRows().findAny().isEmpty();
     }
 
     void addDelta(VertexState state, int vertex, int counterIndex, long delta) {
@@ -185,11 +195,15 @@ final class GroupedCounters {
         sequenceNumber = 0;
     }
 
-    /** Writes the groups in order of their first addition in this tick, as if it had one pass. */
+    /**
+     * Writes the groups with a delta other than 0, ordered by key. Without {@link #encodesNetEffects}, writes all groups in
+     * order of their first addition in this tick, as if it had one pass.
+     */
     void drainTo(ByteWriter output) {
         applyBatch();
-        output.writeVarint(groupCount);
-        for (int row : orderRows()) {
+        int[] offsets = orderRows();
+        output.writeVarint(offsets.length);
+        for (int row : offsets) {
             for (int column = 0; column < keyLength; column++) {
                 output.writeSigned(rows[row + column]);
             }
@@ -208,11 +222,27 @@ final class GroupedCounters {
     }
 
     private int[] orderRows() {
-        int[] offsets = new int[groupCount];
-        Arrays.setAll(offsets, group -> group * rowLength);
+        int[] offsets = streamEncodedRows().toArray();
         IntArrays.quickSort(
-                offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
+                offsets,
+                (left, right) -> encodesNetEffects
+                        ? Arrays.compare(rows, left, left + keyLength, rows, right, right + keyLength)
+                        : Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
         return offsets;
+    }
+
+    private IntStream streamEncodedRows() {
+        return IntStream.range(0, groupCount)
+                .map(group -> group * rowLength)
+                .filter(row -> !encodesNetEffects || hasDelta(row));
+    }
+
+    private boolean hasDelta(int row) {
+        long bits = 0;
+        for (int column = keyLength; column < rowLength - 1; column++) {
+            bits |= rows[row + column];
+        }
+        return bits != 0;
     }
 
     private void applyBatch() {

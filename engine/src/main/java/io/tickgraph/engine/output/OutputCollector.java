@@ -4,6 +4,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
@@ -38,7 +39,7 @@ public final class OutputCollector implements CheckedState {
                 .map(table -> new RowBuffer(table, format))
                 .toArray(RowBuffer[]::new);
         groupedCounters = model.counterTables().stream()
-                .map(table -> new GroupedCounters(table, model.counters().size(), graph))
+                .map(table -> new GroupedCounters(table, model.counters().size(), graph, NetEffects.appliesTo(model)))
                 .toArray(GroupedCounters[]::new);
     }
 

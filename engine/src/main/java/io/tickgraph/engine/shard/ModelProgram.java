@@ -3,6 +3,7 @@ package io.tickgraph.engine.shard;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Timer;
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
@@ -46,7 +47,7 @@ record ModelProgram(
                 DeclaredPlan.createFor(model),
                 ProgramLoops.createLoops(model, specialized),
                 blockLength,
-                new SignalProgram(model.signalTypes(), specialized));
+                new SignalProgram(model.signalTypes(), specialized, NetEffects.appliesTo(model)));
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.global.GroupDeltas;
@@ -58,7 +59,7 @@ final class ShardVertex implements Vertex {
     private final ShardSignals signals;
     private final OutputCollector output;
     private final ShardSelection[] selections;
-    private final GroupDeltas groupDeltas = new GroupDeltas();
+    private final GroupDeltas groupDeltas;
     private final List<RandomStream> randomStreams;
 
     /** The tick key of each random stream for draw index 0. */
@@ -107,6 +108,7 @@ final class ShardVertex implements Vertex {
         broadcastSenders = model.signalTypes().stream()
                 .map(type -> type.perEdge() ? null : signals.getBroadcastSender(type))
                 .toArray(BroadcastSender[]::new);
+        groupDeltas = new GroupDeltas(NetEffects.appliesTo(model));
         randomStreams = model.randomStreams();
         tickKeys = new long[randomStreams.size()];
         view = plan.createView(0, plan.createInitialGlobals());

@@ -50,6 +50,7 @@ public final class BroadcastSender implements Sender {
     private final RepeatSections repeatSections;
     private final BroadcastChanges changes;
     private final boolean allowsGathering;
+    private final boolean encodesNetEffects;
 
     /** {@link CallList#HAS_PAYLOAD} if the type has a payload; otherwise 0. */
     private final int payloadFlag;
@@ -76,7 +77,13 @@ public final class BroadcastSender implements Sender {
 
     /** {@code changes} gets the difference between the broadcasts of each tick and those of the previous one. */
     BroadcastSender(
-            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CheckedParts parts) {
+            SignalProgram.Plan plan,
+            ShardTopology topology,
+            ShardState state,
+            BroadcastChanges changes,
+            CheckedParts parts) {
+        SignalType type = plan.type();
+        encodesNetEffects = plan.encodesNetEffects();
         this.changes = changes;
         this.parts = parts;
         graph = topology.getGraph();
@@ -278,6 +285,9 @@ public final class BroadcastSender implements Sender {
         if (calls.getSize() > 0) {
             parts.markAccessed();
             calls.resolveCalls(senders, onceSenderCount.get() > 0 ? onceSenders : null);
+            if (encodesNetEffects) {
+                calls.clearNewPayloadFlags(); // Only the last payload is compared with the stored one.
+            }
             payloads.flagNewPayloads(calls, buffers.payloads(), workspace);
             calls.retainCalls(EFFECTIVE_CALLS);
         }

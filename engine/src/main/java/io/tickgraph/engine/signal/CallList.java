@@ -28,7 +28,7 @@ final class CallList {
     /** Flag: the payload is valid. */
     static final int HAS_PAYLOAD = 8;
 
-    /** Flag: the vertex has had different payloads in this tick, counting the stored one. */
+    /** Flag: the payload differs from the stored one or, until {@link #clearNewPayloadFlags}, from an earlier call's. */
     static final int NEW_PAYLOAD = 16;
 
     /** A shift of an int uses only these bits of its distance, so a selector is applied without a mask. */
@@ -37,6 +37,7 @@ final class CallList {
     /** The calls that add or remove their vertex. */
     static final int TOGGLES = createSelector(flags -> hasFlag(flags, IS_MEMBER) != hasFlag(flags, WAS_MEMBER));
 
+    private static final int NEW_PAYLOADS = createSelector(flags -> hasFlag(flags, NEW_PAYLOAD));
     private static final long[][] NO_COLUMNS = new long[0][];
 
     private final IndexList calls = new IndexList();
@@ -204,6 +205,17 @@ final class CallList {
             present |= 1 << call;
         }
         presentFlags = present;
+    }
+
+    /** Clears {@link #NEW_PAYLOAD}, which {@link #resolveCalls} sets if a call replaces the payload of an earlier one. */
+    void clearNewPayloadFlags() {
+        if (mayMatch(NEW_PAYLOADS)) {
+            int[] values = calls.getValues();
+            for (int index = 0; index < getSize(); index++) {
+                values[index] &= ~NEW_PAYLOAD;
+                presentFlags |= 1 << values[index];
+            }
+        }
     }
 
     /**

@@ -55,7 +55,7 @@ final class SignalChannel {
         expiredGroups = new BroadcastChanges(type, true, parts);
         sender = type.perEdge()
                 ? new EdgeSender(type, graph, outEdges, parts)
-                : new BroadcastSender(type, topology, state, localChanges, parts);
+                : new BroadcastSender(plan, topology, state, localChanges, parts);
         inbox = strategy == DeliveryStrategy.PULL && sender instanceof BroadcastSender local
                 ? new PullInbox(plan, incomingEdges, local.getBroadcasts(), repeats.getBroadcasts(), arena, parts)
                 : new PushInbox(plan, topology, arena, parts);

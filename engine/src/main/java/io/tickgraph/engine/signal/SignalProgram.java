@@ -18,12 +18,14 @@ public final class SignalProgram {
      *
      * @param edgeLoop null if the delivered words are the payload
      * @param hasWideVectors see {@link VectorSupport#hasWideVectors}
+     * @param encodesNetEffects see {@link io.tickgraph.engine.NetEffects}
      */
     record Plan(
             SignalType type,
             DeliveryStrategy strategy,
             @Nullable EdgeLoop edgeLoop,
-            boolean hasWideVectors) {}
+            boolean hasWideVectors,
+            boolean encodesNetEffects) {}
 
     /** The edge function with which a type that declares none is pulled. */
     private record PayloadCopy(int wordCount) implements EdgeFunction {
@@ -38,8 +40,10 @@ public final class SignalProgram {
 
     private final List<Plan> plans;
 
-    public SignalProgram(List<SignalType> types, boolean specialized) {
-        plans = types.stream().map(type -> createPlan(type, specialized)).toList();
+    public SignalProgram(List<SignalType> types, boolean specialized, boolean encodesNetEffects) {
+        plans = types.stream()
+                .map(type -> createPlan(type, specialized, encodesNetEffects))
+                .toList();
     }
 
     /** Returns the memory per vertex that the signals need besides their captured state. */
@@ -61,7 +65,7 @@ public final class SignalProgram {
         return plans;
     }
 
-    private static Plan createPlan(SignalType type, boolean specialized) {
+    private static Plan createPlan(SignalType type, boolean specialized, boolean encodesNetEffects) {
         DeliveryStrategy strategy = DeliveryStrategy.selectStrategy(type);
         EdgeFunction function = type.edgeFunction();
         if (function == null && strategy == DeliveryStrategy.PULL) {
@@ -74,6 +78,6 @@ public final class SignalProgram {
                     ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function)
                     : new EdgeLoopTemplate(function);
         }
-        return new Plan(type, strategy, loop, VectorSupport.hasWideVectors());
+        return new Plan(type, strategy, loop, VectorSupport.hasWideVectors(), encodesNetEffects);
     }
 }

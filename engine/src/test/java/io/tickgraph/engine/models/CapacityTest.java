@@ -156,7 +156,7 @@ class CapacityTest extends ModelTestBase {
                         .map(Column::name)
                         .toList());
         DeclaredPlan plan = DeclaredPlan.createFor(model);
-        var deltas = new GroupDeltas();
+        var deltas = new GroupDeltas(true);
         for (int county = 0; county < 3000; county++) {
             deltas.addDelta(model.groupTriggers().getFirst(), 19L * county, GroupTrigger.Measure.POPULATION, 50_000);
             deltas.addDelta(

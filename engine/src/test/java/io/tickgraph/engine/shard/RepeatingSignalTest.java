@@ -1,9 +1,10 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.ExecutorInterceptor.interceptProgram;
-import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
+import static io.tickgraph.engine.testing.ScriptedModel.defineStoredModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.local.LocalRun;
@@ -32,8 +33,10 @@ final class RepeatingSignalTest {
         for (int seed = 0; seed < 20; seed++) {
             int modelSeed = seed;
             try (TestGraph graph = createGraph(seed)) {
-                ShardProgram program = graph.createProgram(
-                        defineModel(graph.graph(), builder -> new RandomSignalModel(builder, modelSeed)));
+                ShardProgram program = graph.createProgram(defineStoredModel(
+                        graph.graph(),
+                        ScenarioHistory.THIRD_VERSION,
+                        builder -> new RandomSignalModel(builder, modelSeed)));
                 try (var run = new LocalRun(recordBatches(program, checksum), graph.shardFiles(), 1)) {
                     IntStream.range(0, TICK_COUNT).forEach(_ -> run.executeNextTick());
                     run.continueAsFork(recordBatches(program, checksum));

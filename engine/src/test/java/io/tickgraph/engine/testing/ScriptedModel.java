@@ -22,8 +22,24 @@ public final class ScriptedModel implements Model {
     /** Like {@link #defineModel}, with separate code for each method. */
     public static ModelDefinition defineProgram(
             Graph graph, long seed, Function<ModelBuilder, VertexProgram> configuration) {
-        var scenario = Scenario.parseToml(
+        return loadModel(graph, createScenario(seed), configuration);
+    }
+
+    /** Like {@link #defineModel}, for a run that was stored with the scenario version {@code version}. */
+    public static ModelDefinition defineStoredModel(
+            Graph graph, int version, Function<ModelBuilder, Consumer<Vertex>> configuration) {
+        String json =
+                createScenario(1).toJson().replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + version);
+        return loadModel(graph, Scenario.parseJson(json), configuration.andThen(Program::new));
+    }
+
+    private static Scenario createScenario(long seed) {
+        return Scenario.parseToml(
                 "seed = " + seed + "\nticks = 0\nmodel.name = '" + ScriptedModel.class.getName() + "'");
+    }
+
+    private static ModelDefinition loadModel(
+            Graph graph, Scenario scenario, Function<ModelBuilder, VertexProgram> configuration) {
         return ScopedValue.where(CONFIGURATION, configuration)
                 .call(() -> ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]));
     }
