@@ -3,7 +3,7 @@ package io.tickgraph.engine;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The process that held an executor has ended. This casts no doubt on any earlier result. */
+/** The process that held an executor has ended, or this machine cannot provide one. This casts no doubt on any earlier result. */
 public final class ExecutorLostException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
@@ -16,7 +16,7 @@ public final class ExecutorLostException extends RuntimeException {
         TRANSIENT,
         /** The run must fail. */
         RECURRENT,
-        /** This machine cannot start or reach the process, whatever the model does. Another machine may be able to. */
+        /** This machine cannot start, reach or restore the executor, whatever the model does. Another machine may be able to. */
         LOCAL
     }
 

@@ -3,7 +3,7 @@ package io.tickgraph.engine;
 import org.jspecify.annotations.Nullable;
 
 /** Model code threw an exception or violated the model API. */
-public final class ModelException extends RuntimeException {
+public class ModelException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public ModelException(String message, @Nullable Throwable cause) {

@@ -167,6 +167,7 @@ final class SimulatedProcess implements Environment {
                 | CorruptStateException
                 | ExecutorLostException
                 | CancellationException
+                | TrackingEngine.InjectedException
                 | SimulatedDisk.PowerLoss failure) {
             return () -> onFailure.accept(failure);
         } catch (Exception failure) {

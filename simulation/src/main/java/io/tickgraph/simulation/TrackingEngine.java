@@ -38,6 +38,15 @@ final class TrackingEngine implements Engine {
     /** The shard whose next new tick throws a model exception; or -1. */
     int throwingShard = -1;
 
+    /** Thrown by each of the next {@link #failureCount} calls of {@link #failingMethodName} on an executor of shard 0. */
+    Exception failure = new InjectedException();
+
+    String failingMethodName = "";
+    int failureCount;
+
+    /** The number of next calls of {@link #loadProgram} that fail. */
+    int programFailureCount;
+
     /** The tick that has reported the wrong count or thrown. */
     int miscountedTick = -1;
 
@@ -93,10 +102,15 @@ final class TrackingEngine implements Engine {
         COUNT
     }
 
+    /** An unchecked exception of no type that a worker knows. */
+    static final class InjectedException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
+
     private record OpenExecutor(int shard, MemorySegment shardFile, Runnable closer) {}
 
     private interface Interceptor {
-        Object replaceResult(String methodName, Object[] arguments, Object result);
+        Object replaceResult(String methodName, Object[] arguments, Object result) throws Exception;
     }
 
     TrackingEngine(Engine engine, Set<Runnable> closers) {
@@ -129,6 +143,10 @@ final class TrackingEngine implements Engine {
 
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        if (programFailureCount > 0) {
+            programFailureCount--;
+            throw new InjectedException();
+        }
         int programNumber = ++programCount;
         return interceptCalls(
                 ShardProgram.class,
@@ -170,6 +188,10 @@ final class TrackingEngine implements Engine {
         var lastTick = new AtomicInteger(Integer.MIN_VALUE);
         var hasDifferentState = new AtomicBoolean();
         return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
+            if (shard == 0 && failureCount > 0 && methodName.equals(failingMethodName)) {
+                failureCount--;
+                throw failure;
+            }
             if (methodName.equals("executeTick")) {
                 lastTick.set((int) arguments[0]);
                 hasDifferentState.set(false);

@@ -11,12 +11,10 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,13 +58,19 @@ class MemoryCorruptionTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void marksExactlyTheWrongTicksAsSuspectAfterFlipInEdge(int machineCount) {
-        assertTrue(
-                LongStream.range(0, 6)
-                                .filter(seed -> flipEdge(seed, machineCount))
-                                .count()
-                        > 0,
-                "No seed committed a wrong tick");
+    void commitsNoWrongTickAfterFlipInEdge(int machineCount) {
+        for (long seed = 0; seed < 6; seed++) {
+            try (var script = new ScriptedRun(seed, AUDIT_VARIANT, machineCount)) {
+                script.runUntilTick(60);
+                flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
+                script.finishRuns();
+
+                RunRecord run = script.getRun(1);
+                assertEquals(RunState.COMPLETED, run.lifecycle().phase(), "seed=" + seed);
+                assertEquals(OptionalInt.empty(), run.lifecycle().firstSuspectTick(), "seed=" + seed);
+                assertTrue(countCorruptionEvents(run, "graph") > 0, "seed=" + seed);
+            }
+        }
     }
 
     @Test
@@ -133,33 +137,6 @@ class MemoryCorruptionTest {
     private static List<Frontier.Shard> computeFinalShards(ScriptedRun script) {
         script.runUntilTick(script.cluster.workload.spec.finalTick());
         return script.getRun(1).progress().frontier().orElseThrow().shards();
-    }
-
-    /** Returns whether a wrong tick was committed before the next checkpoint revealed the flip. */
-    private static boolean flipEdge(long seed, int machineCount) {
-        try (var script = new ScriptedRun(seed, AUDIT_VARIANT, machineCount)) {
-            script.runUntilTick(60);
-            script.cluster.checker.isEnabled = false;
-            flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
-            var wrongTicks = new BitSet();
-            // Summaries leave the commit log, so they are compared after every event.
-            script.runUntil("the end of the run", () -> {
-                RunRecord current = script.getRun(1);
-                current.progress().history().getRange(0, current.getCommittedTick()).stream()
-                        .filter(summary ->
-                                summary.digest() != script.cluster.workload.expectedDigests.get(summary.tick()))
-                        .forEach(summary -> wrongTicks.set(summary.tick()));
-                return current.lifecycle().isRetired();
-            });
-
-            RunRecord run = script.getRun(1);
-            OptionalInt firstWrongTick = wrongTicks.stream().findFirst();
-            assertEquals(firstWrongTick, run.lifecycle().firstSuspectTick());
-            assertEquals(
-                    firstWrongTick.isPresent() ? RunState.FAILED : RunState.COMPLETED,
-                    run.lifecycle().phase());
-            return firstWrongTick.isPresent();
-        }
     }
 
     /** The rows follow the header and the vertex records; see docs/graphs.md. */

@@ -70,7 +70,7 @@ public sealed interface Report extends Message {
      * @param storageError the last write error, until a write succeeds again; otherwise empty
      * @param unreachableAddresses the peers that have left requests unanswered
      * @param logHeadroomBytes by how much the log may grow until overdue checkpoints truncate it
-     * @param executorError why the worker cannot start or reach the process of a model jar; otherwise empty
+     * @param executorError why the worker cannot provide an executor, such as the process of a model jar; otherwise empty
      */
     record Status(
             Sender sender,
@@ -114,15 +114,22 @@ public sealed interface Report extends Message {
 
     /**
      * A reason to stop releases and commits. Every later status of the generation repeats it.
+     *
+     * @param isDifference whether two completed executions differ, which alone can make a committed tick suspect
      */
-    record Fault(int shard, int tick, String cause, Kind kind) {
+    record Fault(int shard, int tick, String cause, Kind kind, boolean isDifference) {
+        public Fault(int shard, int tick, String cause, Kind kind) {
+            this(shard, tick, cause, kind, false);
+        }
+
         /** Returns the fault for two executions of a tick whose results differ. */
         public static Fault createDifference(int shard, int tick, String observation, boolean replaysAll) {
             return new Fault(
                     shard,
                     tick,
                     observation + "; the model is not deterministic, or a worker's memory is faulty",
-                    Kind.selectForResult(replaysAll));
+                    Kind.selectForResult(replaysAll),
+                    true);
         }
 
         /** What the coordinator does about a fault. */

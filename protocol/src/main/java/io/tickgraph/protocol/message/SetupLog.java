@@ -18,6 +18,18 @@ public final class SetupLog {
 
     private SetupLog() {}
 
+    /** An executor has completed a setup round with another term than the recorded one. */
+    public static final class TermMismatchException extends ModelException {
+        private static final long serialVersionUID = 1L;
+
+        private TermMismatchException() {
+            super(
+                    "two executions found different candidates for a sample, selection or census; its predicate or "
+                            + "classifier is not deterministic",
+                    null);
+        }
+    }
+
     public static long[] appendRound(long[] log, long[] globals, long termHash) {
         long[] extended = Arrays.copyOf(log, log.length + HEADER_WORD_COUNT + globals.length);
         extended[log.length] = termHash;
@@ -26,17 +38,14 @@ public final class SetupLog {
         return extended;
     }
 
-    /** Throws a {@link ModelException} if {@code executor} has intact memory and computes another term. Runs in a task. */
+    /** Throws a {@link TermMismatchException} if {@code executor} has intact memory and computes another term. Runs in a task. */
     public static void repeatRounds(long[] log, ShardExecutor executor) {
         for (int offset = 0; offset < log.length; ) {
             int endOffset = offset + HEADER_WORD_COUNT + (int) log[offset + 1];
             long[] term = executor.computeSetup(Arrays.copyOfRange(log, offset + HEADER_WORD_COUNT, endOffset));
             if (SetupTerm.hashTerm(term) != log[offset]) {
                 executor.verifyState();
-                throw new ModelException(
-                        "two executions found different candidates for a sample, selection or census; its predicate or "
-                                + "classifier is not deterministic",
-                        null);
+                throw new TermMismatchException();
             }
             offset = endOffset;
         }

@@ -118,7 +118,8 @@ final class StallMonitor {
                         .isPresent()) {
             String cause = "a recomputation differs from the committed history; the model is not deterministic";
             proposer.reportFault(
-                    new Report.Fault(shard, committed.getPosition(shard).tick(), cause, Report.Fault.Kind.UNCONFIRMED),
+                    new Report.Fault(
+                            shard, committed.getPosition(shard).tick(), cause, Report.Fault.Kind.UNCONFIRMED, true),
                     "");
         }
     }

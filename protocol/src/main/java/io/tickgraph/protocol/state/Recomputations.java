@@ -124,8 +124,9 @@ final class Recomputations {
         if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
             // But a jar whose ticks are all replayed gets no retry after a verified difference, since it could pass by
-            // chance.
-            boolean isIrreproducible = !run.lifecycle().hasFailure()
+            // chance. From version 4, no damaged graph copy can explain a committed tick of a failed recomputation.
+            boolean isIrreproducible = mismatchTick.isPresent()
+                    && !(run.lifecycle().hasFailure() && state.isBeforeVersionFour())
                     && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll();
             return purpose.isRetry() || isIrreproducible
                     ? deliverFailure(state, run, target, mismatchTick)

@@ -45,6 +45,7 @@ final class RunInputs {
     private List<ShardProgram> programs = List.of();
     private boolean isLoadingProgram;
     private Optional<Report.Fault> fault = Optional.empty();
+    private String programError = "";
 
     RunInputs(
             TaskScope scope,
@@ -78,6 +79,11 @@ final class RunInputs {
 
     Optional<Report.Fault> findFault() {
         return fault;
+    }
+
+    /** Returns why the last attempt of this worker to load the model failed, or an empty string. */
+    String getProgramError() {
+        return programError;
     }
 
     boolean hasInputs(int shard) {
@@ -150,6 +156,7 @@ final class RunInputs {
                 () -> loadPrograms(jar),
                 loaded -> {
                     programs = loaded;
+                    programError = "";
                     onChange.run();
                 },
                 failure -> {
@@ -157,9 +164,15 @@ final class RunInputs {
                         // The model fitted in a smaller heap at submission, so another run is the cause.
                         scope.schedule(backoffNanos, () -> isLoadingProgram = false);
                     } else if (failure instanceof InvalidInputException) {
-                        setFault(String.valueOf(failure.getMessage()), Report.Fault.Kind.PERMANENT);
+                        fault = Optional.of(new Report.Fault(
+                                -1,
+                                coordinator.getCommittedTick() + 1,
+                                String.valueOf(failure.getMessage()),
+                                Report.Fault.Kind.PERMANENT));
                     } else {
-                        setFault("cannot load the model: " + failure, Report.Fault.Kind.UNCONFIRMED);
+                        // The model was loaded at submission, so this worker is the cause.
+                        programError = "Cannot load the model: " + failure;
+                        scope.schedule(backoffNanos, () -> isLoadingProgram = false);
                     }
                 });
     }
@@ -171,10 +184,6 @@ final class RunInputs {
         return run.spec().replaysAll()
                 ? List.of(first, engine.loadSecondProgram(scenarioJson, manifestJson, jar))
                 : List.of(first);
-    }
-
-    private void setFault(String cause, Report.Fault.Kind kind) {
-        fault = Optional.of(new Report.Fault(-1, coordinator.getCommittedTick() + 1, cause, kind));
     }
 
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {

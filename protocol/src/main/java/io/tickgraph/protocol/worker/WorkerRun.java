@@ -13,6 +13,7 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.exchange.TickExchange;
 import io.tickgraph.protocol.worker.execution.BlockedTaskMonitor;
 import io.tickgraph.protocol.worker.execution.CheckpointWriter;
+import io.tickgraph.protocol.worker.execution.GraphVerifier;
 import io.tickgraph.protocol.worker.execution.JobRunner;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.LocalReplays;
@@ -58,6 +59,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final LogSender logSender;
     private final LogFollower logFollower;
     private final VerificationQueue verifications;
+    private final GraphVerifier graphVerifier;
     private final CheckpointServer checkpointServer;
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
@@ -113,6 +115,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 shard -> getRunner(shard).requestVerification(),
                 logSender::hasSubscribedSuccessor,
                 logSender::sendPendingRecords);
+        graphVerifier = new GraphVerifier(scope);
         checkpointServer = new CheckpointServer(scope, run, store, transfers);
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
@@ -260,7 +263,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                         .map(ShardRunner::getExecutorError)
                         .filter(error -> !error.isEmpty())
                         .findFirst()
-                        .orElse("")));
+                        .orElse(inputs.getProgramError())));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
         localReplays.advanceReplays();
         checkpointWriter.advanceCheckpoints();
@@ -369,7 +372,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     }
 
     private ShardRunner createRunner(ShardLoader shardLoader, int shard) {
-        return new ShardRunner(scope, session, store, shardLoader, exchange, verifications, shard);
+        return new ShardRunner(scope, session, store, shardLoader, exchange, verifications, graphVerifier, shard);
     }
 
     private ShardRunner getRunner(int shard) {

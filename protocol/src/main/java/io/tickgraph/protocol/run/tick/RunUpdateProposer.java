@@ -120,9 +120,14 @@ public final class RunUpdateProposer {
             addChange(
                     switch (fault.kind()) {
                         case CORRUPTION -> new RunChange.DiscardTicks(reason);
-                        case UNCONFIRMED -> new RunChange.ReportFault(tick, reason);
+                        case UNCONFIRMED ->
+                            tick > proposedTick || fault.isDifference()
+                                    ? new RunChange.ReportFault(tick, reason)
+                                    : new RunChange.Fail(reason);
                         case IRREPRODUCIBLE ->
-                            tick <= proposedTick ? new RunChange.ReportFault(tick, reason) : new RunChange.Fail(reason);
+                            tick <= proposedTick && fault.isDifference()
+                                    ? new RunChange.ReportFault(tick, reason)
+                                    : new RunChange.Fail(reason);
                         case PERMANENT -> new RunChange.Fail(reason);
                     });
         }

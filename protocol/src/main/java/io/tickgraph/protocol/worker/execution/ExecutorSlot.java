@@ -20,7 +20,7 @@ final class ExecutorSlot {
     private State state = State.UNLOADED;
     private @Nullable LoadedShard loaded;
 
-    /** The running task and the open capture. */
+    /** The running task, the open capture and the verification of the graph copy. */
     private int userCount;
 
     private long nextLoadNanos;
@@ -149,6 +149,12 @@ final class ExecutorSlot {
         }
     }
 
+    /** Keeps a failure that recurs at once from occupying a thread. */
+    void delayNextLoad() {
+        nextLoadNanos =
+                environment.getNanos() + environment.getSettings().worker().failureBackoffNanos();
+    }
+
     void addUser() {
         userCount++;
     }
@@ -247,8 +253,7 @@ final class ExecutorSlot {
                     if (failure instanceof OutOfMemoryError
                             || failure instanceof Topologies.UnreadableException
                             || (failure instanceof ExecutorLostException lost && lost.isLocal())) {
-                        nextLoadNanos = environment.getNanos()
-                                + environment.getSettings().worker().failureBackoffNanos();
+                        delayNextLoad();
                     }
                     onFailure.accept(failure);
                     removeUser();

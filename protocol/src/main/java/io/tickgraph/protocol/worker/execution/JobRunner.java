@@ -128,7 +128,7 @@ public final class JobRunner {
             int shard = key.shards().get(index);
             int positionTick = request.positionTicks().get(index);
             runners.apply(shard)
-                    .<ShardTerm>runExclusively(
+                    .<ShardTerm>runSetupRound(
                             loaded -> {
                                 int executorTick = loaded.getPosition().tick();
                                 ShardTerm last = lastTerms.get(shard);

@@ -12,7 +12,6 @@ import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.ResidentBlobs;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -36,8 +35,11 @@ public final class LoadedShard implements AutoCloseable {
     private final TreeMap<Integer, Report.ShardReport> uncommittedReports = new TreeMap<>();
     private final ArrayDeque<RetainedRows> unsealedRows = new ArrayDeque<>();
 
-    /** The records of executed ticks, which enter the log once the state that they depended on has been verified. */
-    private final List<LogRecord> unverifiedRecords = new ArrayList<>();
+    /** The records of executed ticks, which enter the log once their state and then the graph copy have been verified. */
+    private final ArrayDeque<LogRecord> unverifiedRecords = new ArrayDeque<>();
+
+    /** The last tick whose state has been verified. */
+    private int stateVerifiedTick = -1;
 
     private LogPosition position;
     private LogPosition verifiedPosition;
@@ -177,11 +179,28 @@ public final class LoadedShard implements AutoCloseable {
         return List.copyOf(unverifiedRecords);
     }
 
-    List<LogRecord> takeVerifiedRecords() {
-        List<LogRecord> records = getUnverifiedRecords();
-        unverifiedRecords.clear();
-        verifiedPosition = position;
-        return records;
+    boolean needsStateVerification() {
+        return hasUnverifiedRecords() && stateVerifiedTick < position.tick();
+    }
+
+    void recordStateVerification() {
+        stateVerifiedTick = position.tick();
+    }
+
+    int getStateVerifiedTick() {
+        return stateVerifiedTick;
+    }
+
+    /** Returns whether a record up to {@code lastTick} has not entered the log. */
+    boolean hasUnverifiedRecords(int lastTick) {
+        return hasUnverifiedRecords() && verifiedPosition.tick() < lastTick;
+    }
+
+    /** Removes the oldest unverified record, which the caller appends to the log. */
+    LogRecord takeVerifiedRecord() {
+        LogRecord record = unverifiedRecords.removeFirst();
+        verifiedPosition = record.decodeHeader().position();
+        return record;
     }
 
     /** For an executor that only checks the log, and so is never captured or promoted. */

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ final class PrimaryTasks {
     private final ReplicaStore store;
     private final TickSource ticks;
     private final VerificationQueue verifications;
+    private final GraphVerifier graphVerifier;
     private final ExecutorSlot slot;
     private final ShardFaults faults;
     private final int shard;
@@ -32,12 +34,22 @@ final class PrimaryTasks {
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
 
+    /** The last tick for whose record a commit or a successor waits. */
+    private int urgentTick = -1;
+
+    /** From the request of a verification of the graph copy until its records are in the log. */
+    private boolean isVerifyingGraph;
+
+    /** The last tick that the running verification of the graph copy covers, or -1. */
+    private int graphVerificationTick = -1;
+
     PrimaryTasks(
             Environment environment,
             ReplicaStore store,
             ShardLoader loader,
             TickSource ticks,
             VerificationQueue verifications,
+            GraphVerifier graphVerifier,
             ExecutorSlot slot,
             ShardFaults faults,
             int shard) {
@@ -45,6 +57,7 @@ final class PrimaryTasks {
         this.store = store;
         this.ticks = ticks;
         this.verifications = verifications;
+        this.graphVerifier = graphVerifier;
         this.slot = slot;
         this.faults = faults;
         this.shard = shard;
@@ -55,11 +68,10 @@ final class PrimaryTasks {
 
     void requestVerification() {
         LoadedShard loaded = slot.findLoaded();
-        if (loaded != null && loaded.hasUnverifiedRecords()) {
+        if (loaded != null && loaded.needsStateVerification()) {
             verificationDeadlineTick =
                     Math.min(verificationDeadlineTick, loaded.getPosition().tick() + 1);
-
-        } else {
+        } else if (loaded == null || !loaded.hasUnverifiedRecords()) {
             verifications.handleVerified(shard);
         }
     }
@@ -103,11 +115,12 @@ final class PrimaryTasks {
                 ExecutedTick::getHeapBytes,
                 () -> {},
                 executed -> {
-                    boolean isUrgent = isFirstExecution
-                            || ready.tick() == run.spec().finalTick()
-                            || executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
-                    if (verifications.addShard(shard, isUrgent)) {
+                    boolean isUrgent =
+                            isFirstExecution || ready.tick() == run.spec().finalTick();
+                    boolean isLarge = executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
+                    if (verifications.addShard(shard, isUrgent || isLarge)) {
                         verificationDeadlineTick = ready.tick();
+                        urgentTick = isUrgent || !isLarge ? ready.tick() : urgentTick;
                     }
                     if (slot.findLoaded() != null) {
                         loaded.addTick(executed, false);
@@ -138,17 +151,70 @@ final class PrimaryTasks {
                 failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
     }
 
-    /** No record reaches a disk or a follower earlier, so every tick that can be committed has been verified. */
+    /** Takes the next step toward logging all records, because the shard executes no tick until then. */
+    void flushRecords(LoadedShard loaded) {
+        if (loaded.needsStateVerification()) {
+            verifyState(loaded);
+        } else if (graphVerificationTick < loaded.getPosition().tick()) {
+            graphVerifier.expediteRequests();
+        }
+    }
+
+    /**
+     * Verifies the state, and then the graph copy. No record reaches a disk or a follower earlier, so every tick that can be
+     * committed has been verified.
+     */
     void verifyState(LoadedShard loaded) {
         slot.runTask(
                 Environment.Lane.COMPUTE,
                 Executors.callable(loaded.executor::verifyState),
                 _ -> {
                     verificationDeadlineTick = NO_DEADLINE;
-                    loaded.takeVerifiedRecords().forEach(this::appendRecord);
-                    verifications.handleVerified(shard);
+                    loaded.recordStateVerification();
+                    requestGraphVerification(loaded);
                 },
                 failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
+    }
+
+    private void requestGraphVerification(LoadedShard loaded) {
+        if (!loaded.equals(slot.findLoaded()) || !loaded.hasUnverifiedRecords(loaded.getStateVerifiedTick())) {
+            return;
+        }
+        if (!isVerifyingGraph) {
+            isVerifyingGraph = true;
+            slot.addUser();
+            graphVerifier.addRequest(new GraphVerifier.Request(
+                    run.getTopology(shard).sizeBytes(),
+                    () -> graphVerificationTick = loaded.getStateVerifiedTick(),
+                    loaded::verifyTopology,
+                    failure -> finishGraphVerification(loaded, failure)));
+        }
+        if (urgentTick
+                > Math.max(graphVerificationTick, loaded.getVerifiedPosition().tick())) {
+            graphVerifier.expediteRequests();
+        }
+    }
+
+    private void finishGraphVerification(LoadedShard loaded, Optional<Throwable> failure) {
+        if (failure.isPresent()) {
+            slot.discardExecutor();
+            faults.handleFailure(graphVerificationTick, failure.get());
+        }
+        while (slot.findLoaded() != null && loaded.hasUnverifiedRecords(graphVerificationTick)) {
+            appendRecord(loaded.takeVerifiedRecord());
+        }
+        verifications.handleVerified(shard);
+        // Later ticks may have been executed meanwhile.
+        if (slot.findLoaded() != null
+                && loaded.hasUnverifiedRecords()
+                && verifications.addShard(shard, urgentTick > graphVerificationTick)
+                && loaded.needsStateVerification()) {
+            verificationDeadlineTick = loaded.getPosition().tick();
+        }
+        isVerifyingGraph = false;
+        graphVerificationTick = -1;
+        requestGraphVerification(loaded);
+        slot.removeUser();
     }
 
     /**

@@ -33,11 +33,9 @@ final class Replay {
                     header.shard(), header.previous(), header.position().tick(), record::decodeInputs, record, 0);
             ExecutedTick executed = ExecutedTick.execute(clock, run, loaded.executor, request);
             if (!executed.getPosition().equals(header.position())) {
-                if (run.spec().replaysAll()) {
-                    // This mismatch will fail the run, unless these checks blame this executor's memory.
-                    loaded.verifyTopology();
-                    loaded.executor.verifyState();
-                }
+                // A mismatch can fail the run, unless these checks blame this executor's memory.
+                loaded.verifyTopology();
+                loaded.executor.verifyState();
                 return false;
             }
             reproducedTicks.add(executed);

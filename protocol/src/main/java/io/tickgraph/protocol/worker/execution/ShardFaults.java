@@ -5,6 +5,8 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -17,16 +19,21 @@ import org.slf4j.LoggerFactory;
 final class ShardFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardFaults.class);
 
+    /** The coordinator moves a shard away from a faulty worker long before; an exception that follows it is the run's. */
+    private static final int MAX_UNEXPECTED_FAILURE_COUNT = 20;
+
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final Topologies topologies;
     private final int shard;
     private final boolean replaysAll;
+    private final Runnable delayNextLoad;
 
     /** Stops the shard for the rest of the generation. */
     private Report.@Nullable Fault fault;
 
     private @Nullable Mismatch mismatch;
+    private @Nullable UnexpectedFailure unexpectedFailure;
 
     /** Why this machine could not provide the last executor; otherwise empty. */
     private String executorError = "";
@@ -37,7 +44,17 @@ final class ShardFaults {
     /** A record that a replay did not reproduce, in the history that the replica had after {@code resetCount} resets. */
     private record Mismatch(int tick, int resetCount) {}
 
-    ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard, boolean replaysAll) {
+    /** An exception without a known cause, which has ended {@code count} consecutive attempts of the primary at one tick. */
+    private record UnexpectedFailure(Report.Sender sender, int tick, String cause, int count) {}
+
+    ShardFaults(
+            CoordinatorView coordinator,
+            ReplicaStore store,
+            Topologies topologies,
+            int shard,
+            boolean replaysAll,
+            Runnable delayNextLoad) {
+        this.delayNextLoad = delayNextLoad;
         this.coordinator = coordinator;
         this.store = store;
         this.topologies = topologies;
@@ -46,6 +63,10 @@ final class ShardFaults {
     }
 
     Report.@Nullable Fault findFault() {
+        UnexpectedFailure failure = unexpectedFailure;
+        if (fault == null && failure != null && failure.count() >= MAX_UNEXPECTED_FAILURE_COUNT && blocksRun(failure)) {
+            return new Report.Fault(shard, failure.tick(), failure.cause(), Report.Fault.Kind.PERMANENT);
+        }
         return fault;
     }
 
@@ -77,26 +98,37 @@ final class ShardFaults {
         }
     }
 
+    /** A completed execution of {@code tick} differs from its record. */
+    void handleMismatch(int tick, String cause) {
+        handleUnreproducedTick(Report.Fault.createDifference(shard, tick, cause, replaysAll), cause);
+    }
+
     /**
      * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
      * replays all ticks gets none, because an irreproducible jar could pass it by chance.
      */
-    void handleMismatch(int tick, String cause) {
+    private void handleUnreproducedTick(Report.Fault newFault, String cause) {
         if (replaysAll) {
-            setFault(Report.Fault.createDifference(shard, tick, cause, true));
+            setFault(newFault);
             return;
         }
-        if (mismatch != null && mismatch.tick() == tick) {
-            setFault(Report.Fault.createDifference(shard, tick, cause, false));
+        if (mismatch != null && mismatch.tick() == newFault.tick()) {
+            setFault(newFault);
         } else {
-            coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
+            coordinator.reportCorruption(shard, newFault.tick(), cause + "; it is replayed again");
         }
-        mismatch = new Mismatch(tick, store.getReplica(shard).getResetCount());
+        mismatch = new Mismatch(newFault.tick(), store.getReplica(shard).getResetCount());
     }
 
     void handleReplayFailure(int tick, Throwable failure) {
         if (failure instanceof ModelException) {
-            handleMismatch(tick, "a replay failed where the recorded execution did not: " + failure.getMessage());
+            String cause = "a replay failed where the recorded execution did not: " + failure.getMessage();
+            Report.Fault difference = Report.Fault.createDifference(shard, tick, cause, replaysAll);
+            handleUnreproducedTick(
+                    failure instanceof SetupLog.TermMismatchException
+                            ? difference
+                            : new Report.Fault(shard, tick, difference.cause(), difference.kind()),
+                    cause);
         } else {
             handleFailure(tick, failure);
         }
@@ -110,9 +142,7 @@ final class ShardFaults {
                 LOGGER.warn(
                         "runId={} shard={}: {}", coordinator.getSender().run().runId(), shard, message);
             case UnreadableSpillException _ -> {}
-            case ExecutorLostException lost
-            when lost.isLocal() ->
-                executorError = String.join(" ", message.lines().limit(3).toList());
+            case ExecutorLostException lost when lost.isLocal() -> setExecutorError(message);
             case ExecutorLostException lost when !lost.isRecurrent() -> {}
             case ExecutorLostException lost -> {
                 ExecutorLostException.Origin origin =
@@ -127,8 +157,32 @@ final class ShardFaults {
             case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
             case IOException _ -> store.dropDamagedReplica(shard, failure);
             case ModelException _ -> setFault(tick, message, Report.Fault.Kind.selectForResult(replaysAll));
-            default -> setFault(tick, failure.toString(), Report.Fault.Kind.UNCONFIRMED);
+            default -> handleUnexpectedFailure(tick, failure);
         }
+    }
+
+    /** The exception says nothing about any result, and another worker may succeed. */
+    private void handleUnexpectedFailure(int tick, Throwable failure) {
+        UnexpectedFailure last = unexpectedFailure;
+        int count = last != null && last.tick() == tick && blocksRun(last) ? last.count() + 1 : 1;
+        unexpectedFailure = new UnexpectedFailure(coordinator.getSender(), tick, failure.toString(), count);
+        if (count == 1) {
+            LOGGER.warn(
+                    "runId={} shard={} tick={}", coordinator.getSender().run().runId(), shard, tick, failure);
+        }
+        setExecutorError(failure.toString());
+        delayNextLoad.run();
+    }
+
+    /** Returns whether the coordinator that knew of {@code failure} still needs this worker to execute its tick. */
+    private boolean blocksRun(UnexpectedFailure failure) {
+        return failure.sender().equals(coordinator.getSender())
+                && failure.tick() > coordinator.getCommittedTick()
+                && coordinator.getPlacement().hasRole(shard, Role.PRIMARY);
+    }
+
+    private void setExecutorError(String message) {
+        executorError = String.join(" ", message.lines().limit(3).toList());
     }
 
     private void setFault(int tick, String cause, Report.Fault.Kind kind) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.worker.common.OpenResources;
@@ -110,10 +111,10 @@ public final class ShardLoader {
                 }
                 if (attempt == 2) {
                     // No IOException, which would replace the replica by an equal copy without end.
-                    throw new IllegalStateException(
-                            "Cannot restore a checkpoint with valid checksums; check that all workers run one release: "
-                                    + exception.getMessage(),
-                            exception);
+                    throw new ExecutorLostException(
+                            "Cannot restore a checkpoint with valid checksums; check the worker's disk, and that all "
+                                    + "workers run one release: " + exception.getMessage(),
+                            ExecutorLostException.Kind.LOCAL);
                 }
             }
         }

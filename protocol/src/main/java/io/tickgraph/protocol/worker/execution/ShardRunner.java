@@ -51,7 +51,14 @@ public final class ShardRunner {
 
     private boolean isCaptureExpedited;
 
-    private record Operation(Consumer<LoadedShard> start, Runnable onAbort, boolean isCapture, long requestNanos) {}
+    private record Operation(Consumer<LoadedShard> start, Runnable onAbort, Kind kind, long requestNanos) {
+        enum Kind {
+            CAPTURE,
+            /** It may precede every tick, so it does not wait for the last records to enter the log. */
+            SETUP_ROUND,
+            OTHER
+        }
+    }
 
     public ShardRunner(
             Environment environment,
@@ -60,6 +67,7 @@ public final class ShardRunner {
             ShardLoader loader,
             TickSource ticks,
             VerificationQueue verifications,
+            GraphVerifier graphVerifier,
             int shard) {
         this.environment = environment;
         this.coordinator = coordinator;
@@ -71,8 +79,9 @@ public final class ShardRunner {
         replica = store.getReplica(shard);
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(
-                coordinator, store, loader.topologies, shard, run.spec().replaysAll());
-        primaryTasks = new PrimaryTasks(environment, store, loader, ticks, verifications, slot, faults, shard);
+                coordinator, store, loader.topologies, shard, run.spec().replaysAll(), slot::delayNextLoad);
+        primaryTasks =
+                new PrimaryTasks(environment, store, loader, ticks, verifications, graphVerifier, slot, faults, shard);
     }
 
     public @Nullable LoadedShard findLoaded() {
@@ -136,18 +145,26 @@ public final class ShardRunner {
 
     /** Runs a task between two ticks, on verified state. Exactly one of the callbacks runs. */
     <T> void runExclusively(Function<LoadedShard, Callable<T>> createTask, Consumer<T> onSuccess, Runnable onAbort) {
-        addOperation(false, createTask, onSuccess, onAbort);
+        addOperation(Operation.Kind.OTHER, createTask, onSuccess, onAbort);
+    }
+
+    /** Like {@link #runExclusively}, for a task that verifies the state itself. */
+    <T> void runSetupRound(Function<LoadedShard, Callable<T>> createTask, Consumer<T> onSuccess, Runnable onAbort) {
+        addOperation(Operation.Kind.SETUP_ROUND, createTask, onSuccess, onAbort);
     }
 
     private <T> void addOperation(
-            boolean isCapture, Function<LoadedShard, Callable<T>> createTask, Consumer<T> onSuccess, Runnable onAbort) {
+            Operation.Kind kind,
+            Function<LoadedShard, Callable<T>> createTask,
+            Consumer<T> onSuccess,
+            Runnable onAbort) {
         operations.add(new Operation(
                 loaded -> slot.runTask(selectLane(), createTask.apply(loaded), onSuccess, failure -> {
                     faults.handleFailure(loaded.getPosition().tick() + 1, failure);
                     onAbort.run();
                 }),
                 onAbort,
-                isCapture,
+                kind,
                 environment.getNanos()));
         startNextTask();
     }
@@ -176,7 +193,7 @@ public final class ShardRunner {
         isCapturing = true;
         isCaptureExpedited = false;
         addOperation(
-                true,
+                Operation.Kind.CAPTURE,
                 loaded -> loaded.createCaptureTask(shard, runKey, failure -> {
                     failure.ifPresent(this::handleWriteFailure);
                     loaded.closeCapture();
@@ -247,19 +264,23 @@ public final class ShardRunner {
         boolean isBehindLog =
                 replica.getLastPosition().tick() > loaded.getVerifiedPosition().tick();
         boolean isOperationDue = isOperationDue(loaded);
-        boolean canExecute = isPrimary() && !isBehindLog && !isOperationDue;
+        boolean needsCompleteLog = !isPrimary()
+                || isBehindLog
+                || (isOperationDue && operations.getFirst().kind() != Operation.Kind.SETUP_ROUND);
 
-        if (loaded.hasUnverifiedRecords() && (!canExecute || primaryTasks.isVerificationOverdue(loaded))) {
+        if (loaded.hasUnverifiedRecords() && needsCompleteLog) {
+            primaryTasks.flushRecords(loaded);
+        } else if (loaded.needsStateVerification() && primaryTasks.isVerificationOverdue(loaded)) {
             primaryTasks.verifyState(loaded);
         } else if (isOperationDue) {
             operations.removeFirst().start().accept(loaded);
         } else if (slot.isThrottled()) {
             if (loaded.hasUnverifiedRecords()) {
-                primaryTasks.verifyState(loaded); // Lets the log free the records.
+                primaryTasks.flushRecords(loaded); // Lets the log free the records.
             }
         } else if (isBehindLog) {
             replayLog(loaded);
-        } else if (canExecute) {
+        } else if (isPrimary()) {
             primaryTasks.startNextTask(loaded);
         }
     }
@@ -268,7 +289,7 @@ public final class ShardRunner {
     private boolean isOperationDue(LoadedShard loaded) {
         return !operations.isEmpty()
                 && (operations.size() > 1
-                        || !operations.getFirst().isCapture()
+                        || operations.getFirst().kind() != Operation.Kind.CAPTURE
                         || isCaptureExpedited
                         || loaded.needsPreparation()
                         || environment.getNanos() - operations.getFirst().requestNanos()
