@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
- * An off-heap array with a checksum for each page of 512 elements: the sum of the page's 64-bit words. It must be
+ * An off-heap array with a {@linkplain Checksums checksum} for each page of 512 elements. It must be
  * written through {@link #set} or {@link #initializeRange}.
  */
 public class CheckedArray extends NativeArray implements CheckedState {
@@ -65,7 +65,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
         long oldValue = (word >>> shift) & getValueMask();
         long difference = (value - oldValue) << shift;
         UnsafeApi.putLong(address & -Long.BYTES, word + difference);
-        checksums[index >>> PAGE_SHIFT] += difference;
+        checksums[index >>> PAGE_SHIFT] += Checksums.weighChange(getWordIndex(index), word, word + difference);
         markAccessed(index);
         return oldValue;
     }
@@ -117,7 +117,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
         for (int position = 0; position < count; position++) {
             int index = indexes[position];
             long oldValue = Byte.toUnsignedLong(UnsafeApi.getByte(address + index));
-            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Byte.SIZE);
+            pageChecksums[index >>> PAGE_SHIFT] += Checksums.weighPart(index, newValues[position] - oldValue);
             UnsafeApi.putByte(address + index, (byte) newValues[position]);
             oldValues[position] = oldValue;
         }
@@ -129,7 +129,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
             int index = indexes[position];
             long element = address + (long) index * Character.BYTES;
             long oldValue = UnsafeApi.getChar(element);
-            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Character.SIZE);
+            pageChecksums[index >>> PAGE_SHIFT] +=
+                    Checksums.weighPart((long) index * Character.BYTES, newValues[position] - oldValue);
             UnsafeApi.putChar(element, (char) newValues[position]);
             oldValues[position] = oldValue;
         }
@@ -141,7 +142,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
             int index = indexes[position];
             long element = address + (long) index * Integer.BYTES;
             long oldValue = Integer.toUnsignedLong(UnsafeApi.getInt(element));
-            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Integer.SIZE);
+            pageChecksums[index >>> PAGE_SHIFT] +=
+                    Checksums.weighPart((long) index * Integer.BYTES, newValues[position] - oldValue);
             UnsafeApi.putInt(element, (int) newValues[position]);
             oldValues[position] = oldValue;
         }
@@ -165,7 +167,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
             }
             long element = address + (long) index * Long.BYTES;
             long oldValue = UnsafeApi.getLong(element);
-            difference += newValues[position] - oldValue;
+            difference += Checksums.weighChange(index, oldValue, newValues[position]);
             UnsafeApi.putLong(element, newValues[position]);
             oldValues[position] = oldValue;
         }
@@ -177,8 +179,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
         NativeMemory.putAllTruncated(getAddress(firstIndex), NativeMemory.LONG_SHIFT, count, newValues);
         for (int start = 0, end; start < count; start = end) {
             end = Math.min(count, start + PAGE_SIZE - (firstIndex + start) % PAGE_SIZE);
-            checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
-                    CheckedState.sumRange(newValues, start, end) - CheckedState.sumRange(oldValues, start, end);
+            checksums[(firstIndex + start) >>> PAGE_SHIFT] += Checksums.weighWords(firstIndex, newValues, start, end)
+                    - Checksums.weighWords(firstIndex, oldValues, start, end);
         }
     }
 
@@ -220,7 +222,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
         NativeMemory.putAllTruncated(getAddress(firstIndex), getSizeShift(), count, values);
         for (int start = 0; start < count; start += PAGE_SIZE) {
             checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
-                    sumTerms(getSizeShift(), values, start, Math.min(count, start + PAGE_SIZE));
+                    sumTerms(getSizeShift(), firstIndex, values, start, Math.min(count, start + PAGE_SIZE));
         }
     }
 
@@ -233,7 +235,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
             for (int first = 0; first < length; first += PAGE_SIZE) {
                 int count = countPaddedElements(first);
                 NativeMemory.getAllUnsigned(oldAddress + ((long) first << oldShift), oldShift, count, values);
-                checksums[first >>> PAGE_SHIFT] -= sumTerms(oldShift, values, 0, count);
+                checksums[first >>> PAGE_SHIFT] -= sumTerms(oldShift, first, values, 0, count);
                 initializeRange(first, values, count);
             }
         });
@@ -244,11 +246,14 @@ public class CheckedArray extends NativeArray implements CheckedState {
         return Arrays.stream(checksums).sum();
     }
 
-    /** Returns the checksum of {@code values[start..end)} as elements of {@code 1 << sizeShift} bytes. */
-    public static long sumTerms(int sizeShift, long[] values, int start, int end) {
+    /** Returns the checksum of {@code values[start..end)} as elements of {@code 1 << sizeShift} bytes, with {@code values[0]} at {@code firstIndex}. */
+    public static long sumTerms(int sizeShift, int firstIndex, long[] values, int start, int end) {
+        if (sizeShift == NativeMemory.LONG_SHIFT) {
+            return Checksums.weighWords(firstIndex, values, start, end);
+        }
         long sum = 0;
         for (int index = start; index < end; index++) {
-            sum += values[index] << (index << (sizeShift + NativeMemory.LONG_SHIFT));
+            sum += Checksums.weighPart(((long) firstIndex + index) << sizeShift, values[index]);
         }
         return sum;
     }
@@ -283,7 +288,12 @@ public class CheckedArray extends NativeArray implements CheckedState {
     private long sumPage(int page) {
         int first = page << PAGE_SHIFT;
         int wordCount = (countPaddedElements(first) << getSizeShift()) / Long.BYTES;
-        return isAllocated() ? NativeMemory.sumWords(getAddress(first), wordCount) : 0;
+        return isAllocated() ? Checksums.weighMemory(getWordIndex(first), getAddress(first), wordCount) : 0;
+    }
+
+    /** Returns the index of the 64-bit word that contains an element. */
+    private long getWordIndex(int index) {
+        return ((long) index << getSizeShift()) >>> NativeMemory.LONG_SHIFT;
     }
 
     /** Returns the number of stored elements in the page that starts at {@code first}. */

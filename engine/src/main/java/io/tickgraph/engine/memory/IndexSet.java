@@ -18,7 +18,7 @@ public final class IndexSet implements CheckedState {
     /** Bit {@code i} is set if {@code words[i] != 0}. */
     private final long[] summary;
 
-    /** The expected sum of {@link #words} and {@link #summary}. */
+    /** The expected checksum of {@link #words}, followed by {@link #summary}. */
     private long checksum;
 
     /** The sum of the prefetched words. Storing it keeps the compiler from removing the loads. */
@@ -290,9 +290,9 @@ public final class IndexSet implements CheckedState {
             long bits = summary[region];
             if (bits != 0) {
                 int end = getEndWord(region, bits);
-                checksum -= bits + CheckedState.sumRange(words, getWordIndex(region, bits), end);
+                checksum -= Checksums.weighWords(0, words, getWordIndex(region, bits), end);
                 Arrays.fill(words, getWordIndex(region, bits), end, 0);
-                summary[region] = 0;
+                checksum += replaceWord(summary, region, 0);
             }
         }
     }
@@ -319,7 +319,8 @@ public final class IndexSet implements CheckedState {
     @Override
     public boolean isIntact() {
         return checksum
-                == CheckedState.sumRange(words, 0, words.length) + CheckedState.sumRange(summary, 0, summary.length);
+                == Checksums.weighWords(0, words, 0, words.length)
+                        + Checksums.weighWords(words.length, summary, 0, summary.length);
     }
 
     @Override
@@ -341,22 +342,23 @@ public final class IndexSet implements CheckedState {
         int wordIndex = index >>> WORD_SHIFT;
         long oldWord = words[wordIndex];
         long newWord = oldWord ^ (1L << index);
-        words[wordIndex] = newWord;
+        long difference = replaceWord(words, wordIndex, newWord);
         if ((oldWord & newWord) != 0) {
-            return newWord - oldWord;
+            return difference;
         }
         int region = wordIndex >>> WORD_SHIFT;
-        return newWord - oldWord + replaceWord(summary, region, summary[region] ^ (1L << wordIndex));
+        return difference + replaceWord(summary, region, summary[region] ^ (1L << wordIndex));
     }
 
     /** Sets {@code bits} in {@code array[index]}, and returns the change of the checksum. */
-    private static long setBits(long[] array, int index, long bits) {
+    private long setBits(long[] array, int index, long bits) {
         return replaceWord(array, index, array[index] | bits);
     }
 
     /** Stores {@code word} in {@code array[index]}, and returns the change of the checksum. */
-    private static long replaceWord(long[] array, int index, long word) {
-        long difference = word - array[index];
+    @SuppressWarnings("ReferenceEquality") // The array is one of two fields.
+    private long replaceWord(long[] array, int index, long word) {
+        long difference = Checksums.weighChange(array == words ? index : words.length + index, array[index], word);
         array[index] = word;
         return difference;
     }

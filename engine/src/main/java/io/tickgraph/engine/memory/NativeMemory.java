@@ -92,16 +92,6 @@ public final class NativeMemory {
         }
     }
 
-    /** Returns the wrapping sum of {@code wordCount} 64-bit words, like {@link CheckedState#sumRange}. */
-    public static long sumWords(long address, int wordCount) {
-        MemorySegment view = createView(address, wordCount);
-        long sum = 0;
-        for (int index = 0; index < wordCount; index++) {
-            sum += getWord(view, index) ^ Long.MIN_VALUE;
-        }
-        return sum + wordCount * Long.MIN_VALUE;
-    }
-
     /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
     public static int prefetchRange(long address, int sizeBytes) {
         int checksum = 0;

@@ -6,7 +6,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -186,7 +186,9 @@ final class GroupedCounters {
     }
 
     long sumWords() {
-        return CheckedState.sumRange(rows, 0, groupCount * rowLength) + Arrays.hashCode(slots) + groupCount;
+        return groupCount
+                + Checksums.weighInts(1, slots, 0, slots.length)
+                + Checksums.weighWords(1L + slots.length, rows, 0, groupCount * rowLength);
     }
 
     void clear() {

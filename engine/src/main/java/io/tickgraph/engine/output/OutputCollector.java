@@ -1,12 +1,14 @@
 package io.tickgraph.engine.output;
 
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +95,7 @@ public final class OutputCollector implements CheckedState {
     }
 
     public void addToCounter(OutputRows rows, Counter counter, long[] deltas) {
-        contributions[counter.index()] += CheckedState.sumRange(deltas, 0, rows.getRowCount());
+        contributions[counter.index()] += sumDeltas(deltas, rows.getRowCount());
         for (GroupedCounters grouped : groupedCounters) {
             grouped.addDeltas(rows, counter, deltas);
         }
@@ -129,6 +131,18 @@ public final class OutputCollector implements CheckedState {
             signs |= values[row] | (length - 1 - values[row]);
         }
         return signs >= 0;
+    }
+
+    /**
+     * C2 does not vectorize a loop that only reduces, so the loop inverts each word's highest bit, and the last term undoes
+     * that (journal/update-passes.md).
+     */
+    private static long sumDeltas(long[] deltas, int count) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += deltas[row] ^ Long.MIN_VALUE;
+        }
+        return sum + count * Long.MIN_VALUE;
     }
 
     private static long countEqual(long[] values, int count, long expected) {
@@ -190,12 +204,12 @@ public final class OutputCollector implements CheckedState {
     }
 
     private long sumWords() {
-        long sum = CheckedState.sumRange(contributions, 0, contributions.length);
+        long sum = Checksums.weighWords(0, contributions, 0, contributions.length);
         for (RowBuffer rows : rowBuffers) {
-            sum += rows.sumWords();
+            sum = Hashing.mix64(sum) + rows.sumWords();
         }
         for (GroupedCounters counters : groupedCounters) {
-            sum += counters.sumWords();
+            sum = Hashing.mix64(sum) + counters.sumWords();
         }
         return sum;
     }

@@ -4,7 +4,7 @@ import io.tickgraph.api.Column;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -110,7 +110,10 @@ final class RowBuffer {
     }
 
     long sumWords() {
-        return CheckedState.sumRange(words, 0, wordCount) + wordCount + firstPassEnd + blockStart;
+        return Checksums.weighWords(3, words, 0, wordCount)
+                + Checksums.weighInt(0, wordCount)
+                + Checksums.weighInt(1, firstPassEnd)
+                + Checksums.weighInt(2, blockStart);
     }
 
     void clear() {

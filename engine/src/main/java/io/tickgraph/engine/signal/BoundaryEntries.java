@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
@@ -76,10 +77,10 @@ final class BoundaryEntries {
         return keys.getValues();
     }
 
-    int computeChecksum() {
-        int sum = signalCount;
+    long computeChecksum() {
+        long sum = signalCount;
         for (IndexList list : List.of(boundaryIndexes, keys, ends)) {
-            sum += SourceList.sumValues(list.getValues(), 0, list.getSize());
+            sum = Hashing.mix64(sum) + SourceList.sumValues(list.getValues(), 0, list.getSize());
         }
         return sum;
     }

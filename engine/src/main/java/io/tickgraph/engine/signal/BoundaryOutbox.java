@@ -28,7 +28,7 @@ final class BoundaryOutbox {
     /** The entries of all vertices, retained from the first tick in which all broadcast once, if the heap allows. */
     private SoftReference<@Nullable BoundaryEntries> allEntries = new SoftReference<>(null);
 
-    private int allEntriesChecksum;
+    private long allEntriesChecksum;
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 

@@ -4,6 +4,7 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The combined words of each target, adjacent in memory, in 32 bits if all bounds permit. The encoding maps each
- * combiner's identity to zero. The checksum is the sum of all stored words.
+ * combiner's identity to zero.
  */
 final class CombinedWords implements CheckedState {
     static final int GATHER_BLOCK_LENGTH = 256;
@@ -170,8 +171,7 @@ final class CombinedWords implements CheckedState {
     public boolean isIntact() {
         if (unverified) {
             IndexSet targets = counts.getTargets();
-            long difference = checksum - (targets == null ? sumAllWords() : sumWords(targets));
-            corrupt |= sizeShift == NativeMemory.LONG_SHIFT ? difference != 0 : (int) difference != 0;
+            corrupt |= checksum != (targets == null ? sumAllWords() : sumWords(targets));
             unverified = false;
         }
         return !corrupt;
@@ -192,8 +192,7 @@ final class CombinedWords implements CheckedState {
         long sum = 0;
         for (int position = 0; position < batch.targetCount; position++) {
             long operand = sign * words[rows[position] * wordCount + wordIndex];
-            addOperand(base + targets[position] * strideBytes, operand);
-            sum += operand;
+            sum += addOperand(base + targets[position] * strideBytes, operand);
         }
         return sum;
     }
@@ -205,19 +204,30 @@ final class CombinedWords implements CheckedState {
             long operand = sign * words[row * reductions.length + wordIndex];
             int end = batch.rowStarts[row + 1];
             for (int position = batch.rowStarts[row]; position < end; position++) {
-                addOperand(base + targets[position] * strideBytes, operand);
+                sum += addOperand(base + targets[position] * strideBytes, operand);
             }
-            sum += operand * batch.getRowLength(row);
         }
         return sum;
     }
 
-    private void addOperand(long element, long operand) {
+    /** Returns the change of the checksum. */
+    private long addOperand(long element, long operand) {
         if (sizeShift == NativeMemory.LONG_SHIFT) {
-            UnsafeApi.putLong(element, UnsafeApi.getLong(element) + operand);
-        } else {
-            UnsafeApi.putInt(element, UnsafeApi.getInt(element) + (int) operand);
+            long previous = UnsafeApi.getLong(element);
+            UnsafeApi.putLong(element, previous + operand);
+            return weighChange(element, previous, previous + operand);
         }
+        int previous = UnsafeApi.getInt(element);
+        UnsafeApi.putInt(element, previous + (int) operand);
+        return weighChange(element, previous, previous + operand);
+    }
+
+    /** Returns the change of the checksum when the word at the address {@code element} is replaced. */
+    private long weighChange(long element, long oldValue, long newValue) {
+        long index = (element - address) >>> sizeShift;
+        return sizeShift == NativeMemory.LONG_SHIFT
+                ? Checksums.weighChange(index, oldValue, newValue)
+                : Checksums.weighInt(index, (int) newValue) - Checksums.weighInt(index, (int) oldValue);
     }
 
     private void reduceBatch(EdgeBatch batch, long[] words, int wordIndex, long base) {
@@ -231,7 +241,7 @@ final class CombinedWords implements CheckedState {
             long operand = encodeWord(wordIndex, words[rows[position] * reductions.length + wordIndex]);
             long value = reduceEncoded(reduction, previous, operand);
             NativeMemory.putTruncated(element, sizeShift, value);
-            difference += value - previous;
+            difference += weighChange(element, previous, value);
         }
         checksum += difference;
     }
@@ -245,7 +255,7 @@ final class CombinedWords implements CheckedState {
         }
     }
 
-    /** Returns the sum of the words that it stores for the vertices {@code start..end-1}. */
+    /** Returns the checksum of the words that it stores for the vertices {@code start..end-1}. */
     private long gatherBlock(GraphShard graph, int wordIndex, int start, int end, long operands, int operandCount) {
         long[] values = Workspace.getCurrent().gatheredWords;
         if (reductions[wordIndex] == Reduction.SUM) {
@@ -259,7 +269,7 @@ final class CombinedWords implements CheckedState {
         long sum = 0;
         for (int index = 0; index < end - start; index++) {
             NativeMemory.putTruncated(base + index * strideBytes, sizeShift, values[index]);
-            sum += values[index];
+            sum += weighChange(base + index * strideBytes, 0, values[index]);
         }
         return sum;
     }
@@ -290,23 +300,7 @@ final class CombinedWords implements CheckedState {
     }
 
     private long sumAllWords() {
-        long sum = 0;
-        for (long start = address;
-                start < address + targetCount * strideBytes;
-                start += (long) targetCount << sizeShift) {
-            sum += sizeShift == NativeMemory.LONG_SHIFT
-                    ? NativeMemory.sumWords(start, targetCount)
-                    : sumInts(start, targetCount);
-        }
-        return sum;
-    }
-
-    private static int sumInts(long start, int count) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += UnsafeApi.getInt(start + (long) index * Integer.BYTES);
-        }
-        return sum;
+        return Checksums.weighMemory(0, address, Math.ceilDiv(targetCount * strideBytes, Long.BYTES));
     }
 
     private long sumWords(IndexSet targets) {
@@ -315,7 +309,8 @@ final class CombinedWords implements CheckedState {
         long sum = 0;
         for (int word = 0; word < reductions.length; word++) {
             for (int index = 0; index < list.getSize(); index++) {
-                sum += NativeMemory.getUnsigned(getAddress(list.getValues()[index], word), sizeShift);
+                long element = getAddress(list.getValues()[index], word);
+                sum += weighChange(element, 0, NativeMemory.getUnsigned(element, sizeShift));
             }
         }
         return sum;

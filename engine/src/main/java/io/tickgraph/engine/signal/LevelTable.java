@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.chars.CharArrays;
@@ -15,6 +16,10 @@ final class LevelTable implements CheckedState {
     // Together, these limit an index into the table to 16 bits.
     private static final int MAX_KEY_BITS = 12;
     private static final int MAX_PAYLOAD_COUNT = 15;
+
+    // The indexes in the checksum, after those of the attribute mask and the number of key bits.
+    private static final long FIRST_PAYLOAD_WORD = 2;
+    private static final long FIRST_LEVEL_UNIT = 2 * (FIRST_PAYLOAD_WORD + MAX_PAYLOAD_COUNT);
 
     /** It belongs to the thread's workspace. */
     static final class Buffers {
@@ -63,9 +68,11 @@ final class LevelTable implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        long sum = attributeMask + keyBits + payloads.longStream().sum();
         return !corrupt
-                && checksum == sum + Arrays.stream(levels).asLongStream().sum();
+                && checksum
+                        == weighKey()
+                                + Checksums.weighWords(FIRST_PAYLOAD_WORD, payloads.elements(), 0, payloads.size())
+                                + Checksums.weighInts(FIRST_LEVEL_UNIT, levels, 0, levels.length);
     }
 
     @Override
@@ -86,7 +93,11 @@ final class LevelTable implements CheckedState {
         }
         payloads.clear();
         levels = new int[0];
-        checksum = attributeMask + keyBits;
+        checksum = weighKey();
+    }
+
+    private long weighKey() {
+        return Checksums.weighWord(0, attributeMask) + Checksums.weighWord(1, keyBits);
     }
 
     /** Stores the start of each row's payload in {@link #levels}, or returns false if there are too many payloads. */
@@ -121,7 +132,7 @@ final class LevelTable implements CheckedState {
         if (!disabled) {
             payloads.add(payload);
             levels = Arrays.copyOf(levels, levels.length + (1 << keyBits));
-            checksum += payload;
+            checksum += Checksums.weighWord(FIRST_PAYLOAD_WORD + payloads.size() - 1, payload);
         }
         return !disabled;
     }
@@ -166,7 +177,7 @@ final class LevelTable implements CheckedState {
             // Like 0, the highest value may stand for an exception, which need not recur.
             if (levels[keys[edge]] == 0 && values[edge] < evaluator.getMaxValue()) {
                 levels[keys[edge]] = values[edge];
-                checksum += values[edge];
+                checksum += Checksums.weighInt(FIRST_LEVEL_UNIT + keys[edge], values[edge]);
             }
         }
     }

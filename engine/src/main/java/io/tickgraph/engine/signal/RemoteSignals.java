@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -64,7 +65,7 @@ final class RemoteSignals implements CheckedState {
                     | ((long) batch.sources[batch.targetRows[position]] << LEVEL_BITS)
                     | levels[position];
             UnsafeApi.putLong(address + (long) position * Long.BYTES, entry);
-            sum += entry;
+            sum += Checksums.weighWord(first + position, entry);
         }
         checksum += sum;
         entryCount.add(count);
@@ -153,10 +154,11 @@ final class RemoteSignals implements CheckedState {
         for (int position = count - 1; position >= 0; position--) {
             long address = getAddress(indexes[position]);
             long entry = UnsafeApi.getLong(address);
-            UnsafeApi.putLong(address, UnsafeApi.getLong(getAddress(--last)));
+            long movedEntry = UnsafeApi.getLong(getAddress(--last));
+            UnsafeApi.putLong(address, movedEntry);
+            sum += Checksums.weighWord(last, movedEntry) - Checksums.weighChange(indexes[position], entry, movedEntry);
             targets[position] = getTarget(entry);
             indexes[position] = -((int) entry & ((1 << LEVEL_BITS) - 1));
-            sum += entry;
         }
         checksum -= sum;
         entryCount.add(-count);
@@ -171,7 +173,7 @@ final class RemoteSignals implements CheckedState {
     }
 
     private long sumEntries() {
-        return NativeMemory.sumWords(entries.getAddress(), getVerified(entryCount));
+        return Checksums.weighMemory(0, entries.getAddress(), getVerified(entryCount));
     }
 
     private long getAddress(int index) {

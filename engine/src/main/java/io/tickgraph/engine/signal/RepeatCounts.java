@@ -2,13 +2,14 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphShard;
-import java.util.Arrays;
 
-/** The number of repeating broadcasts toward each destination shard. Their total is also their checksum. */
+/** The number of repeating broadcasts toward each destination shard. */
 final class RepeatCounts implements CheckedState {
     private final int[] counts;
     private final CheckedLong total;
+    private long checksum;
 
     RepeatCounts(GraphShard graph, CheckedParts parts) {
         counts = new int[graph.getShardCount()];
@@ -27,6 +28,8 @@ final class RepeatCounts implements CheckedState {
     void addCounts(int[] changes) {
         int change = 0;
         for (int shard = 0; shard < counts.length; shard++) {
+            checksum += Checksums.weighInt(shard, counts[shard] + changes[shard])
+                    - Checksums.weighInt(shard, counts[shard]);
             counts[shard] += changes[shard];
             change += changes[shard];
         }
@@ -35,7 +38,7 @@ final class RepeatCounts implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return Arrays.stream(counts).sum() == total.get();
+        return Checksums.weighInts(0, counts, 0, counts.length) == checksum;
     }
 
     @Override

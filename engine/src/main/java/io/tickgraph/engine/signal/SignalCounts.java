@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An exact sum of small integers per vertex. Its low byte is in an array that fits the second-level cache; the few
- * vertices that need more have the rest in a second array. The checksum of the bytes is their sum.
+ * vertices that need more have the rest in a second array. In the {@linkplain Checksums checksum}, each low byte is a
+ * unit of its own.
  */
 final class SignalCounts implements CheckedState {
     /** How far {@link #addToRows} reads past the end of a row. */
@@ -36,8 +38,11 @@ final class SignalCounts implements CheckedState {
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
     private static final long GATHER_FACTOR = 0x0002040810204081L;
 
-    /** The most bytes whose sums fit four 16-bit lanes. */
-    private static final int SUM_BLOCK_BYTES = 1024;
+    // The product of one of these and four 16-bit lanes has their plain or weighted sum in its highest lane.
+    private static final long LANE_ONES = 0x0001_0001_0001_0001L;
+    private static final long EVEN_BYTE_WEIGHTS = 0x0001_0005_0009_000DL;
+    private static final long ODD_BYTE_WEIGHTS = 0x0003_0007_000B_000FL;
+    private static final int HIGH_LANE_SHIFT = Long.SIZE - Character.SIZE;
 
     private final int vertexCount;
 
@@ -159,7 +164,11 @@ final class SignalCounts implements CheckedState {
     /** Adds {@code addend}, which may be negative, to each of the first {@code count} of {@code vertices}. */
     void addToAll(int[] vertices, int count, int addend) {
         long address = prepareAdditions(vertices, count, addend);
-        checksum += (long) count * addend;
+        long weightSum = 0;
+        for (int index = 0; index < count; index++) {
+            weightSum += getWeight(vertices[index]);
+        }
+        checksum += weightSum * addend;
         for (int index = 0; index < count; index++) {
             index = addUntilCarry(address, vertexCount, vertices, index, count, addend);
             if (index < count) {
@@ -175,11 +184,6 @@ final class SignalCounts implements CheckedState {
      */
     void addToRows(RowBatch batch, int[] addends) {
         long address = getAddress(0);
-        long sum = 0;
-        for (int row = 0; row < batch.rowCount; row++) {
-            sum += (long) batch.getRowLength(row) * addends[row];
-        }
-        checksum += sum;
         long mask = targetMask;
         for (int row = 0; row < batch.rowCount; row++) {
             long start = batch.rowAddresses[row];
@@ -192,7 +196,7 @@ final class SignalCounts implements CheckedState {
 
     private void addCarry(int vertex, int carry) {
         int sum = (carriers.contains(vertex) ? (int) carries.getAndMark(vertex) : 0) + carry;
-        checksum -= (long) carry << Byte.SIZE;
+        checksum -= getWeight(vertex) * ((long) carry << Byte.SIZE);
         if (sum == 0) {
             carriers.remove(vertex);
         } else {
@@ -207,7 +211,7 @@ final class SignalCounts implements CheckedState {
         long address = prepareAdditions(vertices, count, addends[0]);
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += addends[index];
+            sum += getWeight(vertices[index]) * addends[index];
         }
         checksum += sum;
         for (int index = 0; index < count; index++) {
@@ -230,9 +234,9 @@ final class SignalCounts implements CheckedState {
             int degree = senders == null ? nextEdge - edge : graph.countLocalTargets(vertex, senders.getWords());
             edge = nextEdge;
             sum += degree;
+            checksum += getWeight(vertex) * degree;
             addWithCarry(address, vertex, degree);
         }
-        checksum += sum;
         return sum;
     }
 
@@ -331,7 +335,8 @@ final class SignalCounts implements CheckedState {
     }
 
     /** Adds to the bytes of the targets at the addresses {@code start..end-1}. Returns the bitwise or of the sums. */
-    private static int addToRow(long address, long mask, long start, long end, int addend) {
+    private int addToRow(long address, long mask, long start, long end, int addend) {
+        long weightSum = 0;
         int usedBits = 0;
         long targets = start;
         for (; RowBatch.isBefore(targets, end - (QUAD_BYTES - 1)); targets += QUAD_BYTES) {
@@ -339,6 +344,7 @@ final class SignalCounts implements CheckedState {
             long second = readTarget(targets, 1, mask);
             long third = readTarget(targets, 2, mask);
             long fourth = readTarget(targets, 3, mask);
+            weightSum += getWeight(first) + getWeight(second) + getWeight(third) + getWeight(fourth);
             usedBits |= addToByte(address + first, addend)
                     | addToByte(address + second, addend)
                     | addToByte(address + third, addend)
@@ -348,6 +354,10 @@ final class SignalCounts implements CheckedState {
         long second = readTarget(targets, 1, mask);
         long third = readTarget(targets, 2, mask);
         int offset = (int) (targets - end);
+        weightSum += (getWeight(first) & (offset >> (Integer.SIZE - 1)))
+                + (getWeight(second) & ((offset + GraphShard.TARGET_BYTES) >> (Integer.SIZE - 1)))
+                + (getWeight(third) & ((offset + 2 * GraphShard.TARGET_BYTES) >> (Integer.SIZE - 1)));
+        checksum += weightSum * addend;
         return usedBits
                 | addIfInRow(address, first, offset, addend)
                 | addIfInRow(address, second, offset + GraphShard.TARGET_BYTES, addend)
@@ -389,25 +399,26 @@ final class SignalCounts implements CheckedState {
         }
     }
 
+    private static long getWeight(long vertex) {
+        return 2 * vertex + 1;
+    }
+
     private long sumTargetBytes() {
         long sum = 0;
-        int paddedCount = targets.getWordCount() << IndexSet.WORD_SHIFT;
-        int blockBytes = isDense() ? SUM_BLOCK_BYTES : Long.SIZE;
-        for (int word = findNextWord(0);
-                word < targets.getWordCount();
-                word = findNextWord(word + blockBytes / Long.SIZE)) {
-            int first = word << IndexSet.WORD_SHIFT;
-            sum += sumBytes(getAddress(first), Math.min(blockBytes, paddedCount - first) / Long.BYTES);
+        for (int word = findNextWord(0); word < targets.getWordCount(); word = findNextWord(word + 1)) {
+            for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+                sum += weighBytes((word << IndexSet.WORD_SHIFT) + offset);
+            }
         }
         return sum;
     }
 
-    private static long sumBytes(long address, int wordCount) {
-        long lanes = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long bytes = UnsafeApi.getLong(address + (long) index * Long.BYTES);
-            lanes += (bytes & EVEN_BYTES) + ((bytes >>> Byte.SIZE) & EVEN_BYTES);
-        }
-        return (lanes & 0xFFFF) + ((lanes >>> 16) & 0xFFFF) + ((lanes >>> 32) & 0xFFFF) + (lanes >>> 48);
+    /** Returns the checksum of the low bytes of 8 vertices. */
+    private long weighBytes(int firstVertex) {
+        long bytes = UnsafeApi.getLong(getAddress(firstVertex));
+        long evenBytes = bytes & EVEN_BYTES;
+        long oddBytes = (bytes >>> Byte.SIZE) & EVEN_BYTES;
+        return 2L * firstVertex * (((evenBytes + oddBytes) * LANE_ONES) >>> HIGH_LANE_SHIFT)
+                + ((evenBytes * EVEN_BYTE_WEIGHTS + oddBytes * ODD_BYTE_WEIGHTS) >>> HIGH_LANE_SHIFT);
     }
 }

@@ -1,8 +1,10 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -13,7 +15,7 @@ final class SourceList implements CheckedState {
     private final int wordCount;
     private IndexList sources = new IndexList();
     private long[] words = LongArrays.EMPTY_ARRAY;
-    private int sourceChecksum;
+    private long sourceChecksum;
     private long wordChecksum;
 
     SourceList(int wordCount) {
@@ -114,19 +116,15 @@ final class SourceList implements CheckedState {
     }
 
     /** Returns a checksum of {@code values[start..end)} and their number, which is the sum of those of its parts. */
-    static int sumValues(int[] values, int start, int end) {
-        int sum = (end - start) * (Integer.MIN_VALUE + 1);
-        for (int index = start; index < end; index++) {
-            sum += values[index] ^ Integer.MIN_VALUE; // Vectorized like CheckedState.sumRange.
-        }
-        return sum;
+    static long sumValues(int[] values, int start, int end) {
+        return (end - start) * Hashing.GAMMA + Checksums.weighInts(0, values, start, end);
     }
 
-    private int sumSources(int first) {
+    private long sumSources(int first) {
         return sumValues(sources.getValues(), first, getSize());
     }
 
     private long sumWords(int first) {
-        return CheckedState.sumRange(words, first * wordCount, getSize() * wordCount);
+        return Checksums.weighWords(0, words, first * wordCount, getSize() * wordCount);
     }
 }

@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -73,6 +74,6 @@ final class WakeDrawCache implements CheckedState {
     }
 
     private static long computeTag(int tick, long[] draws, int wordCount) {
-        return tick * Hashing.GAMMA + CheckedState.sumRange(draws, 0, wordCount);
+        return tick * Hashing.GAMMA + Checksums.weighWords(0, draws, 0, wordCount);
     }
 }

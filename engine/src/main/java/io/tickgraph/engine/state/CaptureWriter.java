@@ -73,7 +73,7 @@ record CaptureWriter(
             }
             if (PagePacker.packPage(values, rowCount, output) > 0) {
                 remainingChecksums[column.getIndex()] -=
-                        CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
+                        CheckedArray.sumTerms(pages.getSizeShift(column), firstVertex, values, 0, rowCount);
             }
         }
         if (header.hasVertexIds()) {

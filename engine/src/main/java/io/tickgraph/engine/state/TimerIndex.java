@@ -2,6 +2,7 @@ package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
 import org.agrona.UnsafeApi;
@@ -33,7 +34,7 @@ public final class TimerIndex implements CheckedState {
     private final IndexSet denseRegions;
 
     /** The expected sum of all bounds. */
-    private int boundChecksum;
+    private long boundChecksum;
 
     /** The sum of the prefetched values. Storing it keeps the compiler from removing the loads. */
     int prefetchChecksum;
@@ -117,8 +118,8 @@ public final class TimerIndex implements CheckedState {
     public boolean isIntact() {
         return denseRegions.isIntact()
                 && boundChecksum
-                        == sumBounds(blockBounds, 0, blockBounds.length)
-                                + sumBounds(regionBounds, 0, regionBounds.length);
+                        == Checksums.weighInts(0, blockBounds, 0, blockBounds.length)
+                                + Checksums.weighInts(blockBounds.length, regionBounds, 0, regionBounds.length);
     }
 
     @Override
@@ -143,8 +144,10 @@ public final class TimerIndex implements CheckedState {
         return ((dueTick - 1) & Integer.MAX_VALUE) < blockBounds[vertex >>> FAN_OUT_SHIFT] - 1;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The array is one of two fields.
     private void setBound(int[] bounds, int index, int bound) {
-        boundChecksum += bound - bounds[index];
+        int unitIndex = bounds == blockBounds ? index : blockBounds.length + index;
+        boundChecksum += Checksums.weighInt(unitIndex, bound) - Checksums.weighInt(unitIndex, bounds[index]);
         bounds[index] = bound;
     }
 
@@ -250,14 +253,6 @@ public final class TimerIndex implements CheckedState {
 
     private int getEndBlock(int region) {
         return Math.min(blockBounds.length, (region + 1) << FAN_OUT_SHIFT);
-    }
-
-    private static int sumBounds(int[] bounds, int start, int end) {
-        int sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += bounds[index];
-        }
-        return sum;
     }
 
     private static int findMinimum(int[] bounds, int start, int end) {

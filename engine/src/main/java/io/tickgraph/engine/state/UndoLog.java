@@ -1,6 +1,7 @@
 package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ public final class UndoLog implements CheckedState {
     private final LongArrayList words = new LongArrayList();
     private int entryCount;
 
-    /** The sum of {@link #words} if none is corrupt. */
+    /** The checksum of {@link #words} if none is corrupt. */
     private long checksum;
 
     private boolean open;
@@ -48,7 +49,7 @@ public final class UndoLog implements CheckedState {
     /** Restores the values and the digest. If the log is corrupt, it fails {@link #isIntact} instead. */
     public void rollBackTransaction() {
         open = false;
-        corrupt |= checksum != CheckedState.sumRange(words.elements(), 0, words.size());
+        corrupt |= checksum != Checksums.weighWords(0, words.elements(), 0, words.size());
         int end = words.size();
         for (int segment = segmentColumns.size() - 1; !corrupt && segment >= 0; segment--) {
             end = rollBackSegment(segmentColumns.get(segment), end);
@@ -110,13 +111,13 @@ public final class UndoLog implements CheckedState {
     }
 
     private void appendWord(long word) {
+        checksum += Checksums.weighWord(words.size(), word);
         words.add(word);
-        checksum += word;
     }
 
     private void appendWords(long[] values, int count) {
+        checksum += Checksums.weighWords(words.size(), values, 0, count);
         words.addElements(words.size(), values, 0, count);
-        checksum += CheckedState.sumRange(values, 0, count);
     }
 
     private static boolean isWide(FieldColumn column) {

@@ -45,6 +45,30 @@ final class CheckedArrayTest {
         }
     }
 
+    @ParameterizedTest(name = "elementBytes={0}")
+    @ValueSource(ints = {1, 2, 4, 8})
+    void detectsEveryPairOfFlips(int elementBytes) {
+        int length = 32 / elementBytes;
+        try (var arena = new NativeArena()) {
+            var array = new CheckedArray(length, elementBytes, arena);
+            array.ensureAllocated();
+            var random = new Random(elementBytes);
+            for (int index = 0; index < length; index++) {
+                array.set(index, random.nextLong() & array.getValueMask());
+            }
+            for (int first = 0; first < 32 * Byte.SIZE; first++) {
+                for (int second = 0; second < first; second++) {
+                    array.flipBit(first);
+                    array.flipBit(second);
+                    assertFalse(array.isIntact(), "bits " + first + " and " + second);
+                    array.flipBit(first);
+                    array.flipBit(second);
+                }
+            }
+            assertTrue(array.isIntact());
+        }
+    }
+
     @ParameterizedTest(name = "stride={0}")
     @ValueSource(ints = {1, 3})
     void overwrittenHighestBitStaysDetectable(int stride) {

@@ -15,6 +15,7 @@ import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import java.io.IOException;
@@ -84,6 +85,13 @@ final class CorruptionTest {
         assertFlipsDetectedOrHarmless(5, 90, graph -> PullTest.defineLateSecondPayload(graph, 8), 4 * TRIAL_COUNT);
     }
 
+    /** Both flips hit the same bit of nearby words in one part of the state, where a plain sum would miss half of them. */
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listModelTables")
+    void everyPairOfFlipsIsDetectedOrHarmless(String modelTable) throws IOException {
+        assertFlipsDetectedOrHarmless(5, 90, graph -> graph.loadModel(1, modelTable), TRIAL_COUNT, true);
+    }
+
     private static ModelDefinition defineTogglingBroadcasts(TestGraph graph) {
         return defineModel(graph.graph(), builder -> {
             SignalType type = builder.addSignalType("signal", 0).buildCombined();
@@ -103,13 +111,23 @@ final class CorruptionTest {
     private void assertFlipsDetectedOrHarmless(
             int graphSeed, int vertexCount, Function<TestGraph, ModelDefinition> modelLoader, int trialCount)
             throws IOException {
+        assertFlipsDetectedOrHarmless(graphSeed, vertexCount, modelLoader, trialCount, false);
+    }
+
+    private void assertFlipsDetectedOrHarmless(
+            int graphSeed,
+            int vertexCount,
+            Function<TestGraph, ModelDefinition> modelLoader,
+            int trialCount,
+            boolean flipsPair)
+            throws IOException {
         try (TestGraph graph = TestGraph.createRandom(directory, graphSeed, vertexCount, SHARD_COUNT)) {
             ShardProgram program = graph.createProgram(modelLoader.apply(graph));
-            List<List<Object>> expected = executeVerifiedTicks(graph, program, 0, false);
+            List<List<Object>> expected = executeVerifiedTicks(graph, program, 0, 0);
             assertEquals(TICK_COUNT, expected.size());
             int detectedCount = 0;
             for (int seed = 0; seed < trialCount; seed++) {
-                List<List<Object>> actual = executeVerifiedTicks(graph, program, seed, true);
+                List<List<Object>> actual = executeVerifiedTicks(graph, program, seed, flipsPair ? 2 : 1);
                 assertEquals(expected.subList(0, actual.size()), actual, "seed=" + seed);
                 detectedCount += actual.size() < TICK_COUNT ? 1 : 0;
             }
@@ -217,15 +235,19 @@ final class CorruptionTest {
 
     /** Returns the ticks that precede the last successful verification, with restores at random ticks. */
     private static List<List<Object>> executeVerifiedTicks(
-            TestGraph graph, ShardProgram program, int seed, boolean flipsBit) {
+            TestGraph graph, ShardProgram program, int seed, int flipCount) {
         var random = new SplittableRandom(seed);
-        int flipTick = flipsBit ? random.nextInt(TICK_COUNT) : -1;
+        int flipTick = flipCount > 0 ? random.nextInt(TICK_COUNT) : -1;
         var ticks = new ArrayList<List<Object>>();
         int verifiedCount = 0;
         try (var run = new LocalRun(program, graph.shardFiles(), 1)) {
             for (int tick = 0; tick < TICK_COUNT; tick++) {
                 if (tick == flipTick) {
-                    run.getExecutor(random.nextInt(SHARD_COUNT)).flipStateBit(random.nextLong());
+                    ShardExecutor executor = run.getExecutor(random.nextInt(SHARD_COUNT));
+                    long bitIndex = random.nextLong();
+                    for (int flip = 0; flip < flipCount; flip++) {
+                        executor.flipStateBit(bitIndex + (long) flip * Long.SIZE);
+                    }
                 }
                 if (random.nextInt(8) == 0) {
                     run.reloadShard(random.nextInt(SHARD_COUNT), program);

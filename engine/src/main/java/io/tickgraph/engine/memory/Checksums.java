@@ -1,0 +1,58 @@
+package io.tickgraph.engine.memory;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * The checksum of {@link CheckedState}: the sum of each unsigned 32-bit unit times {@code 2 * unitIndex + 1}. A flipped bit
+ * changes it by a power of two below 2^32 times an odd weight that no other unit has, so no two flips cancel.
+ */
+public final class Checksums {
+    private Checksums() {}
+
+    /** Returns the term of {@code value}, or of a difference of two values, which lies within one unit at {@code byteOffset}. */
+    public static long weighPart(long byteOffset, long value) {
+        return (value << ((byteOffset & (Integer.BYTES - 1)) * Byte.SIZE)) * ((byteOffset >>> 1) | 1);
+    }
+
+    public static long weighInt(long index, int value) {
+        return Integer.toUnsignedLong(value) * (2 * index + 1);
+    }
+
+    public static long weighWord(long index, long word) {
+        return weighChange(index, 0, word);
+    }
+
+    /** Returns the change of the checksum when the 64-bit word at {@code index} is replaced. */
+    public static long weighChange(long index, long oldWord, long newWord) {
+        long low = Integer.toUnsignedLong((int) newWord) - Integer.toUnsignedLong((int) oldWord);
+        long high = (newWord >>> Integer.SIZE) - (oldWord >>> Integer.SIZE);
+        return (low + high) * (4 * index + 1) + 2 * high;
+    }
+
+    /** Returns the checksum of {@code words[start..end)}, where {@code words[0]} has the index {@code baseIndex}. */
+    public static long weighWords(long baseIndex, long[] words, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += weighWord(baseIndex + index, words[index]);
+        }
+        return sum;
+    }
+
+    /** Like {@link #weighWords}, for 32-bit values. */
+    public static long weighInts(long baseIndex, int[] values, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += weighInt(baseIndex + index, values[index]);
+        }
+        return sum;
+    }
+
+    /** Returns the checksum of {@code wordCount} words at {@code address}, of which the first has the index {@code baseIndex}. */
+    public static long weighMemory(long baseIndex, long address, long wordCount) {
+        long sum = 0;
+        for (long index = 0; index < wordCount; index++) {
+            sum += weighWord(baseIndex + index, UnsafeApi.getLong(address + index * Long.BYTES));
+        }
+        return sum;
+    }
+}
