@@ -12,8 +12,15 @@ import java.util.function.ToLongFunction;
  *     vertex to another group, subtract it from its gauges, and add it again afterwards.
  */
 public record GroupColumn(VertexAttribute attribute, ToLongFunction<VertexState> function) {
+    private record AttributeReader(VertexAttribute attribute) implements ToLongFunction<VertexState> {
+        @Override
+        public long applyAsLong(VertexState vertex) {
+            return vertex.getLong(attribute);
+        }
+    }
+
     public static GroupColumn ofAttribute(VertexAttribute attribute) {
-        return new GroupColumn(attribute, vertex -> vertex.getLong(attribute));
+        return new GroupColumn(attribute, new AttributeReader(attribute));
     }
 
     public static GroupColumn ofInteger(String name, ToLongFunction<VertexState> function) {
@@ -26,6 +33,11 @@ public record GroupColumn(VertexAttribute attribute, ToLongFunction<VertexState>
         return new GroupColumn(
                 new VertexAttribute(-1, name, ValueType.CATEGORY, List.copyOf(labels)),
                 vertex -> Objects.checkIndex(function.applyAsLong(vertex), labelCount));
+    }
+
+    /** Returns whether the function only reads the column's attribute, so that an engine need not call it. */
+    boolean isGraphAttribute() {
+        return function instanceof AttributeReader reader && reader.attribute.equals(attribute);
     }
 
     /** Excludes the components whose hash codes differ between processes. */

@@ -296,7 +296,13 @@ public final class ModelBuilder {
             String name, List<GroupColumn> columns, List<Counter> groupedCounters, CounterTable.Period period) {
         List<VertexAttribute> groupBy =
                 columns.stream().map(GroupColumn::attribute).toList();
-        List<ToLongFunction<VertexState>> functions = groupBy.stream().allMatch(attribute -> attribute.index() >= 0)
+        // The stored rows of a run up to scenario version 3 ignore the functions if all columns are named by
+        // attributes.
+        boolean hasOnlyAttributes = columns.stream()
+                .allMatch(column -> isSubmittedAfter(ScenarioHistory.THIRD_VERSION)
+                        ? column.isGraphAttribute()
+                        : column.attribute().index() >= 0);
+        List<ToLongFunction<VertexState>> functions = hasOnlyAttributes
                 ? List.of()
                 : columns.stream().map(GroupColumn::function).toList();
         checkTable(

@@ -71,6 +71,11 @@ public final class ShardSelection {
         return isIndexed;
     }
 
+    /** Makes the next active tick classify every vertex. */
+    public void discardIndex() {
+        isIndexed = false;
+    }
+
     /** Returns the index of the selection in its model. */
     public int getIndex() {
         return state.selection().index();

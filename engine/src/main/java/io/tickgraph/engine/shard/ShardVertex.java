@@ -34,7 +34,6 @@ import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,10 +59,7 @@ final class ShardVertex implements Vertex {
     private final OutputCollector output;
     private final ShardSelection[] selections;
     private final GroupDeltas groupDeltas;
-    private final List<RandomStream> randomStreams;
-
-    /** The tick key of each random stream for draw index 0. */
-    private final long[] tickKeys;
+    private final TickKeys tickKeys;
 
     private GlobalsView view;
     private ActiveGroups @Nullable [] activeGroups;
@@ -109,8 +105,7 @@ final class ShardVertex implements Vertex {
                 .map(type -> type.perEdge() ? null : signals.getBroadcastSender(type))
                 .toArray(BroadcastSender[]::new);
         groupDeltas = new GroupDeltas(NetEffects.appliesTo(model));
-        randomStreams = model.randomStreams();
-        tickKeys = new long[randomStreams.size()];
+        tickKeys = new TickKeys(model);
         view = plan.createView(0, plan.createInitialGlobals());
         contributions = output.getContributions();
     }
@@ -121,9 +116,7 @@ final class ShardVertex implements Vertex {
         activeGroups = null;
         tick = tickView.tick();
         contributions = output.getContributions();
-        for (int index = 0; index < tickKeys.length; index++) {
-            tickKeys[index] = randomStreams.get(index).computeTickKey(tick, 0);
-        }
+        tickKeys.setTick(tick);
     }
 
     /** Returns the contributions of the finished tick. */
@@ -226,7 +219,7 @@ final class ShardVertex implements Vertex {
     }
 
     long getTickKey(RandomStream stream) {
-        return tickKeys[stream.index()];
+        return tickKeys.getTickKey(stream);
     }
 
     Inbox getInbox(SignalType type) {

@@ -74,8 +74,11 @@ final class VertexUpdater {
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
         signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount(), loops.minWakeUnits()));
-        // Setup rounds read the state before the tick, so early updates would always be rolled back.
-        nextAttemptTick = selections.length > 0 ? Long.MAX_VALUE : 0;
+        // Setup rounds read the state before the tick, so early updates would always be rolled back. So does a wake
+        // scale, which decides whether a failed signal fails the tick.
+        boolean readsPreviousState =
+                selections.length > 0 || !loops.minWakeUnits().isEmpty();
+        nextAttemptTick = readsPreviousState ? Long.MAX_VALUE : 0;
         activeVertices = new IndexSet(graph.getVertexCount());
         earlyVertices = new IndexSet(graph.getVertexCount());
         state.addCheckedState("active vertices", activeVertices);
@@ -193,7 +196,10 @@ final class VertexUpdater {
 
     private void buildIndexIfNeeded(ShardSelection selection, long[] globals, int tick) {
         if (selection.startIndex(globals)) {
-            visitAllVertices(tick, ShardVertex.Phase.REGULAR, (_, count) -> classifyVertices(selection, count));
+            visitAllVertices(
+                    tick,
+                    ShardVertex.Phase.REGULAR,
+                    (_, count) -> selection.storeClasses(cursor.getCache(), computeClasses(selection, count)));
         }
     }
 
@@ -201,15 +207,31 @@ final class VertexUpdater {
         loops.update().updateVertices(vertex, count);
         for (ShardSelection selection : selections) {
             if (selection.isIndexed()) {
-                classifyVertices(selection, count);
+                updateIndex(selection, count);
             }
         }
     }
 
-    private void classifyVertices(ShardSelection selection, int count) {
+    /**
+     * The classifier is defined only for the state before an active tick, so its failure merely discards the index. If the
+     * state persists until then, the failure recurs when the index is built.
+     */
+    private void updateIndex(ShardSelection selection, int count) {
+        int[] classes;
+        try {
+            classes = computeClasses(selection, count);
+        } catch (Throwable failure) {
+            ModelException.rethrowProcessError(failure);
+            selection.discardIndex();
+            return;
+        }
+        selection.storeClasses(cursor.getCache(), classes);
+    }
+
+    private int[] computeClasses(ShardSelection selection, int count) {
         int[] classes = CLASS_LIST.get().resize(count);
         loops.classifiers().get(selection.getIndex()).readVertices(cursor, count, classes, 0);
-        selection.storeClasses(cursor.getCache(), classes);
+        return classes;
     }
 
     private void beginEffects(GlobalsView view) {

@@ -114,6 +114,11 @@ class ModelDeterminismTest {
                 StreamSupport.stream(List.of(1).spliterator(), true).isParallel() => false
                 ((Supplier<Stream<Object>>) new ArrayList<Object>()::parallelStream).get().isParallel() => false
                 Stream.of(new double[] {1, 2, 3}).peek(x -> Arrays.parallelPrefix(x, Double::sum)).toList().get(0)[2] => 6.0
+                Stream.of(new long[1 << 16]).peek(x -> Arrays.parallelPrefix(x, (a, _) -> a + 1)).toList().get(0)[65535] => 65535
+                Stream.of(new int[1 << 16]).peek(x -> Arrays.parallelPrefix(x, (a, _) -> a + 1)).toList().get(0)[65535] => 65535
+                IntStream.range(0, 999).boxed().collect(Collectors.toConcurrentMap(i -> i, _ -> 1, (a, _) -> a, ConcurrentHashMap::new)).reduceValues(1, (a, _) -> a + 1) => 999
+                IntStream.range(0, 999).boxed().collect(Collectors.toConcurrentMap(i -> i, _ -> 1, (a, _) -> a, ConcurrentHashMap::new)).reduceKeysToDouble(1, _ -> 1, 0, (a, _) -> a + 1) => 999.0
+                ForkJoinPool.getCommonPoolParallelism() + " " + ForkJoinPool.commonPool().getParallelism() => 1 1
                 Runtime.getRuntime().availableProcessors() => 1
                 Locale.getDefault() + " " + ZoneId.systemDefault() => en_US UTC
                 System.getProperty("java.version") + System.getProperty("lab.unset", "!") + Long.getLong("lab.unset", 4) => 25!4
@@ -148,6 +153,9 @@ class ModelDeterminismTest {
                 UUID.randomUUID() => UUID.randomUUID
                 getFailure(() -> new Task().start()) => Task.start
                 CompletableFuture.supplyAsync(() -> 1) => supplyAsync
+                new CompletableFuture<>().completeOnTimeout(1, 1, TimeUnit.SECONDS) => completeOnTimeout
+                getFailure(() -> ((Executor) ForkJoinPool.commonPool()).execute(() -> {})) => ForkJoinPool.execute
+                Gatherers.mapConcurrent(2, x -> x) => Gatherers.mapConcurrent
                 java.nio.file.Files.exists(java.nio.file.Path.of("rates.csv")) => Files.exists
                 System.getProperty("user.dir") => system property user.dir
                 System.getenv("PATH") => environment variable PATH

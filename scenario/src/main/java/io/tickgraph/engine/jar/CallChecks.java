@@ -39,13 +39,18 @@ final class CallChecks {
                     "java/util/random/RandomGenerator(\\$\\w+)?\\.(of|getDefault)\\(",
                     "java/util/random/RandomGeneratorFactory.create\\(\\)"),
             CallRule.create(
-                    refuseCall("Compute in the calling thread; the engine executes shards in parallel."),
+                    refuseCall(PlatformCalls.THREAD_ADVICE),
                     "java/lang/Thread(\\$\\S+)?\\.(start|startVirtualThread|threadId|getId|getName)\\(",
                     "java/util/Timer.schedule",
                     "java/util/concurrent/(\\w*Executor\\w*Service|\\w+PoolExecutor|ForkJoinPool).(execute|submit|invoke|schedule)",
                     "java/util/concurrent/Executors.new",
                     "java/util/concurrent/(ForkJoinTask|Recursive\\w+|CountedCompleter).(fork|invokeAll)\\(",
-                    "java/util/concurrent/Complet\\w+\\.\\w+Async\\("),
+                    "java/util/concurrent/Complet\\w+\\.(\\w+Async|orTimeout|completeOnTimeout|delayedExecutor)\\(",
+                    "java/util/concurrent/SubmissionPublisher.<init>\\(\\)",
+                    "java/util/stream/Gatherers.mapConcurrent"),
+            CallRule.create(
+                    checkFirstOperand(PlatformCalls.class, "checkExecutor", CD_Object),
+                    "virtual java/util/concurrent/Executor.execute"),
             CallRule.create(
                     refuseCall("Put the data in the scenario, in the graph or in a resource of the jar."),
                     "java/io/(FileInputStream|FileReader|RandomAccessFile).<init>",

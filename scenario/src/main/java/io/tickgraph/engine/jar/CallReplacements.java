@@ -8,6 +8,7 @@ import io.tickgraph.engine.jar.runtime.IdentityHashes;
 import io.tickgraph.engine.jar.runtime.OrderedCollections;
 import io.tickgraph.engine.jar.runtime.PlatformCalls;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
@@ -48,7 +49,14 @@ final class CallReplacements {
                     "(\\S+\\.parallel(Stream)?|java/util/stream/StreamSupport.\\w+)\\(\\S*\\)Ljava/util/stream/\\w*Stream;"),
             redirectCall("java/util/Arrays.parallelSetAll", Arrays.class, "setAll"),
             redirectCall("java/util/Arrays.parallelSort", Arrays.class, "sort"),
-            redirectCall("java/util/Arrays.parallelPrefix\\(\\[[DL]", PlatformCalls.class, "computePrefix"),
+            redirectCall("java/util/Arrays.parallelPrefix", PlatformCalls.class, "computePrefix"),
+            CallRule.create(
+                    CallReplacements::disableParallelism,
+                    "java/util/concurrent/ConcurrentHashMap.(forEach|reduce|search)\\w*\\(J"),
+            redirectCall(
+                    "java/util/concurrent/ForkJoinPool.get(CommonPool)?Parallelism",
+                    PlatformCalls.class,
+                    "getParallelism"),
             CallRule.create(
                     (code, call, _) -> sortResult(code, call),
                     "java/lang/Class.get(Declared)?(Methods|Constructors)\\("),
@@ -96,6 +104,19 @@ final class CallReplacements {
         call.emitInstruction(code);
         code.invokeinterface(BASE_STREAM, "sequential", MethodTypeDesc.of(BASE_STREAM))
                 .checkcast(call.type().returnType());
+    }
+
+    /** Replaces the first argument, a parallelism threshold, with the one that means sequential execution. */
+    private static void disableParallelism(CodeBuilder code, Call call, int freeSlot) {
+        List<ClassDesc> parameters = call.type().parameterList();
+        for (int index = parameters.size() - 1; index > 0; index--) {
+            code.storeLocal(TypeKind.from(parameters.get(index)), freeSlot + 2 * index);
+        }
+        code.pop2().loadConstant(Long.MAX_VALUE);
+        for (int index = 1; index < parameters.size(); index++) {
+            code.loadLocal(TypeKind.from(parameters.get(index)), freeSlot + 2 * index);
+        }
+        call.emitInstruction(code);
     }
 
     private static void sortResult(CodeBuilder code, Call call) {

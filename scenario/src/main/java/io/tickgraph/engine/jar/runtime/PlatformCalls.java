@@ -4,14 +4,19 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntBinaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the JDK methods whose result depends on the machine, the JVM or the calling thread. */
 public final class PlatformCalls {
     /** The Java release that a jar observes on every JVM. */
     public static final int JAVA_RELEASE = 25;
+
+    public static final String THREAD_ADVICE = "Compute in the calling thread; the engine executes shards in parallel.";
 
     private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -41,6 +46,21 @@ public final class PlatformCalls {
 
     public static int getProcessorCount(Runtime runtime) {
         return 1;
+    }
+
+    public static int getParallelism() {
+        return 1;
+    }
+
+    public static int getParallelism(Object pool) {
+        return getParallelism();
+    }
+
+    /** Refuses the common pool, which a jar can obtain without creating a thread. */
+    public static void checkExecutor(Object executor) {
+        if (executor instanceof ForkJoinPool) {
+            throw new NondeterminismError("java.util.concurrent.ForkJoinPool.execute", THREAD_ADVICE);
+        }
     }
 
     public static @Nullable String getProperty(String key) {
@@ -82,6 +102,26 @@ public final class PlatformCalls {
     public static void computePrefix(double[] values, int fromIndex, int toIndex, DoubleBinaryOperator operator) {
         for (int index = fromIndex + 1; index < toIndex; index++) {
             values[index] = operator.applyAsDouble(values[index - 1], values[index]);
+        }
+    }
+
+    public static void computePrefix(int[] values, IntBinaryOperator operator) {
+        computePrefix(values, 0, values.length, operator);
+    }
+
+    public static void computePrefix(int[] values, int fromIndex, int toIndex, IntBinaryOperator operator) {
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            values[index] = operator.applyAsInt(values[index - 1], values[index]);
+        }
+    }
+
+    public static void computePrefix(long[] values, LongBinaryOperator operator) {
+        computePrefix(values, 0, values.length, operator);
+    }
+
+    public static void computePrefix(long[] values, int fromIndex, int toIndex, LongBinaryOperator operator) {
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            values[index] = operator.applyAsLong(values[index - 1], values[index]);
         }
     }
 
