@@ -24,6 +24,13 @@ public interface ShardExecutor extends AutoCloseable {
      */
     TickResult executeTick(int tick, long[] globals, BatchSet inbox);
 
+    /**
+     * Makes the following ticks rely on no promise of the model: blocks have one row, no update is deferred or early, and a
+     * call whose effects are discarded precedes the others. A model that keeps its promises has the same results. Ignored in
+     * a run without {@link NetEffects}.
+     */
+    void setCrossChecking(boolean isEnabled);
+
     /** Does the part of the next tick that needs neither inbox nor globals. Optional; never changes a result. */
     void prepareNextTick();
 

@@ -85,6 +85,9 @@ final class TrackingEngine implements Engine {
     /** The ticks that an executor has executed and then captured. */
     final BitSet capturedTicks = new BitSet();
 
+    /** The ticks of shard 0 that an executor has cross-checked. */
+    final BitSet crossCheckedTicks = new BitSet();
+
     int setupTermCount;
     int programCount;
     int stoppedProgramCount;
@@ -187,12 +190,18 @@ final class TrackingEngine implements Engine {
         closers.add(open.closer());
         var lastTick = new AtomicInteger(Integer.MIN_VALUE);
         var hasDifferentState = new AtomicBoolean();
+        var isCrossChecking = new AtomicBoolean();
         return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
             if (shard == 0 && failureCount > 0 && methodName.equals(failingMethodName)) {
                 failureCount--;
                 throw failure;
             }
-            if (methodName.equals("executeTick")) {
+            if (methodName.equals("setCrossChecking")) {
+                isCrossChecking.set((boolean) arguments[0]);
+            } else if (methodName.equals("executeTick")) {
+                if (shard == 0 && isCrossChecking.get()) {
+                    crossCheckedTicks.set((int) arguments[0]);
+                }
                 lastTick.set((int) arguments[0]);
                 hasDifferentState.set(false);
                 hasBlockedCall |= lastTick.get() == blockedTick && isShardBlocked.test(shard);

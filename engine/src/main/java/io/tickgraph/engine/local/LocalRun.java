@@ -31,6 +31,7 @@ public final class LocalRun implements AutoCloseable {
 
     private final List<MemorySegment> shardFiles;
     private final ShardPool pool;
+    private final boolean isCrossChecking;
     private final ShardExecutor[] executors;
     private final int[] nextWakeTicks;
     private final long[] digests;
@@ -42,7 +43,7 @@ public final class LocalRun implements AutoCloseable {
     /** The value of {@link #hashRunState} after the last modification. */
     private long runStateHash;
 
-    /** The order in which the threads take the shards of a tick. It affects only an irreproducible model. */
+    /** The order in which the threads take the shards of a tick. With {@link #DESCENDING}, the executors also {@linkplain ShardExecutor#setCrossChecking cross-check}. It affects only an irreproducible model. */
     public enum ShardOrder {
         ASCENDING,
         DESCENDING
@@ -73,6 +74,7 @@ public final class LocalRun implements AutoCloseable {
 
     public LocalRun(ShardProgram program, List<MemorySegment> shardFiles, int threadCount, ShardOrder order) {
         this.shardFiles = List.copyOf(shardFiles);
+        isCrossChecking = order == ShardOrder.DESCENDING;
         pool = new ShardPool(threadCount, order == ShardOrder.DESCENDING);
         executors = new ShardExecutor[shardFiles.size()];
         nextWakeTicks = new int[executors.length];
@@ -137,6 +139,7 @@ public final class LocalRun implements AutoCloseable {
         var sentOutboxes = new Outbox[shards.length];
         boolean[] hasBatch = new boolean[executors.length];
         pool.runTasks(shards.length, index -> {
+            executors[shards[index]].setCrossChecking(isCrossChecking);
             results[index] = executors[shards[index]].executeTick(tick, shardGlobals, gatherInbox(shards[index]));
             sentOutboxes[index] = new Outbox(shards[index], results[index].outbox());
             markDestinations(results[index].outbox(), hasBatch);

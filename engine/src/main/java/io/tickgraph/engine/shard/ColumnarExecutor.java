@@ -4,6 +4,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
@@ -138,6 +139,11 @@ final class ColumnarExecutor implements ShardExecutor {
                 sentCount,
                 appliedCount,
                 output.drainOutput());
+    }
+
+    @Override
+    public void setCrossChecking(boolean isEnabled) {
+        updater.setCrossChecking(isEnabled && NetEffects.appliesTo(model));
     }
 
     @Override

@@ -144,11 +144,12 @@ final class ShardVertex implements Vertex {
         }
     }
 
-    /** Passes the ascending {@code vertices[0..count)} to {@code loop} in batches. */
-    void visitVertices(int[] vertices, int count, UpdateLoop loop) {
+    /** Passes the ascending {@code vertices[0..count)} to {@code loop} in batches, or one at a time. */
+    void visitVertices(int[] vertices, int count, UpdateLoop loop, boolean usesSingleRows) {
         cache = ColumnCache.getCurrent();
-        for (int start = 0; start < count; start += blockLength) {
-            int batchSize = Math.min(count - start, blockLength);
+        int maxBatchSize = usesSingleRows ? 1 : blockLength;
+        for (int start = 0; start < count; start += maxBatchSize) {
+            int batchSize = Math.min(count - start, maxBatchSize);
             cache.beginBatch(graph, vertices, start, batchSize);
             if (phase == Phase.REGULAR) {
                 signals.prefetchVertices(vertices, start, batchSize);

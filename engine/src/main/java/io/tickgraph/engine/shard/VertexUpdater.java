@@ -1,6 +1,9 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.SetupTerm;
@@ -15,6 +18,7 @@ import io.tickgraph.engine.state.UndoLog;
 import io.tickgraph.graph.GraphShard;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -39,6 +43,7 @@ final class VertexUpdater {
     private static final ThreadLocal<IndexList> CLASS_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final List<Trigger> triggers;
+    private final VertexProgram vertexProgram;
     private final ProgramLoops loops;
     private final GraphShard graph;
     private final UndoLog undoLog;
@@ -55,6 +60,7 @@ final class VertexUpdater {
 
     private int backoffTicks;
     private long nextAttemptTick;
+    private boolean isCrossChecking;
 
     VertexUpdater(
             ModelProgram program,
@@ -70,6 +76,7 @@ final class VertexUpdater {
         this.signals = signals;
         this.output = output;
         triggers = program.model().triggers();
+        vertexProgram = program.model().program();
         loops = program.loops();
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
@@ -85,10 +92,15 @@ final class VertexUpdater {
         state.addCheckedState("vertices of early updates", earlyVertices);
     }
 
+    /** See {@link io.tickgraph.engine.ShardExecutor#setCrossChecking}. */
+    void setCrossChecking(boolean isEnabled) {
+        isCrossChecking = isEnabled;
+    }
+
     /** Attempts the early updates of the tick of {@code predictedView}, at most once. */
     void executeEarlyUpdates(GlobalsView predictedView) {
         int tick = predictedView.tick();
-        if (tick < nextAttemptTick) {
+        if (tick < nextAttemptTick || isCrossChecking) {
             return;
         }
         earlyView = predictedView;
@@ -120,7 +132,7 @@ final class VertexUpdater {
 
     /** Starts a tick, or continues it after its early updates if they are valid under {@code view}. */
     void beginTick(GlobalsView view, boolean startsFork) {
-        if (earlyView != null && !startsFork && matchesPrediction(view, earlyView)) {
+        if (earlyView != null && !startsFork && !isCrossChecking && matchesPrediction(view, earlyView)) {
             undoLog.commitTransaction();
             output.resumeTick();
             cursor.setView(view);
@@ -135,24 +147,28 @@ final class VertexUpdater {
     }
 
     void initializeVertices() {
-        visitAllVertices(0, ShardVertex.Phase.REGULAR, loops.initialize());
+        visitAllVertices(0, ShardVertex.Phase.REGULAR, loops.initialize(), vertexProgram::initialize);
     }
 
     void adaptVerticesToFork(int tick) {
-        visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, loops.adaptToFork());
+        visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, loops.adaptToFork(), vertexProgram::adaptToFork);
         output.finishForkPass();
     }
 
-    private void visitAllVertices(int tick, ShardVertex.Phase phase, UpdateLoop loop) {
+    private void visitAllVertices(
+            int tick, ShardVertex.Phase phase, UpdateLoop loop, @Nullable Consumer<Vertex> method) {
         cursor.setPhase(phase);
         schedule.getTriggerWakes().discardDeferrals();
         activeVertices.addRange(0, graph.getVertexCount());
-        visitVertices(tick, activeVertices, loop);
+        visitVertices(tick, activeVertices, loop, method);
         activeVertices.clear();
     }
 
     /** Executes the updates that were not early. The tick's signals must have been received. */
     void executeUpdates(GlobalsView view) {
+        if (isCrossChecking) {
+            schedule.getTriggerWakes().discardDeferrals();
+        }
         schedule.getTriggerWakes().addWokenVertices(view, activeVertices);
         if (earlyView == null) {
             schedule.addDueVertices(view.tick(), activeVertices);
@@ -163,7 +179,11 @@ final class VertexUpdater {
         signals.wakeRecipients(view.tick(), activeVertices); // Last: it prepares the signals of all readers.
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
-        visitVertices(view.tick(), activeVertices, selections.length == 0 ? loops.update() : this::updateAndClassify);
+        visitVertices(
+                view.tick(),
+                activeVertices,
+                selections.length == 0 ? loops.update() : this::updateAndClassify,
+                vertexProgram::update);
         earlyVertices.clear();
         activeVertices.clear();
     }
@@ -199,7 +219,8 @@ final class VertexUpdater {
             visitAllVertices(
                     tick,
                     ShardVertex.Phase.REGULAR,
-                    (_, count) -> selection.storeClasses(cursor.getCache(), computeClasses(selection, count)));
+                    (_, count) -> selection.storeClasses(cursor.getCache(), computeClasses(selection, count)),
+                    null);
         }
     }
 
@@ -243,12 +264,16 @@ final class VertexUpdater {
     private boolean attemptEarlyUpdates(int tick) {
         int undoCapacity = Math.max(MIN_UNDO_CAPACITY, graph.getVertexCount() / 3);
         try {
-            visitVertices(tick, earlyVertices, (vertex, count) -> {
-                if (undoLog.getEntryCount() > undoCapacity) {
-                    vertex.abortIfEarly();
-                }
-                loops.update().updateVertices(vertex, count);
-            });
+            visitVertices(
+                    tick,
+                    earlyVertices,
+                    (vertex, count) -> {
+                        if (undoLog.getEntryCount() > undoCapacity) {
+                            vertex.abortIfEarly();
+                        }
+                        loops.update().updateVertices(vertex, count);
+                    },
+                    vertexProgram::update);
             return cursor.getPhase() == ShardVertex.Phase.EARLY; // The model may have caught the abort.
         } catch (ModelException _) {
             return false; // A failure of the model recurs when the tick is released.
@@ -264,8 +289,13 @@ final class VertexUpdater {
         return view.tick() == predictedView.tick();
     }
 
-    /** Visits the members of {@code members} that have not had an early update. */
-    private void visitVertices(int tick, IndexSet members, UpdateLoop loop) {
+    /**
+     * Visits the members of {@code members} that have not had an early update.
+     *
+     * @param method the method of the program that {@code loop} stands for, if any
+     */
+    private void visitVertices(int tick, IndexSet members, UpdateLoop loop, @Nullable Consumer<Vertex> method) {
+        boolean usesSingleRows = isCrossChecking && method != null && vertexProgram instanceof BlockProgram;
         IndexList vertices = VERTEX_LIST.get();
         IndexSet excluded = members == earlyVertices || earlyVertices.isEmpty() ? null : earlyVertices;
         for (int region = 0; region < members.getRegionCount(); region += STRIPE_REGION_COUNT) {
@@ -275,12 +305,15 @@ final class VertexUpdater {
                 continue;
             }
             // A malformed graph can address the padding of the per-vertex arrays.
-            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+            int lastVertex = Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+            if (isCrossChecking && method != null) {
+                DryRun.callMethod(method, cursor.moveToVertex(lastVertex));
+            }
             if (cursor.getView().wakesAllVertices()) {
                 schedule.getTriggerWakes().resetDeferrals(vertices, tick);
             }
             try {
-                cursor.visitVertices(vertices.getValues(), vertices.getSize(), loop);
+                cursor.visitVertices(vertices.getValues(), vertices.getSize(), loop, usesSingleRows);
             } catch (Throwable failure) {
                 throw wrapFailure("at tick=" + tick, failure);
             }

@@ -15,6 +15,8 @@ import java.util.function.IntFunction;
 
 /** Precedes each tick of a shard with a random sequence of the calls that must change no result. */
 final class PerturbingInterceptor implements ExecutorInterceptor {
+    private static final int CROSS_CHECK_INTERVAL_TICKS = 11;
+
     private final IntFunction<ShardExecutor> baselines;
     private final List<SplittableRandom> randoms;
 
@@ -45,7 +47,11 @@ final class PerturbingInterceptor implements ExecutorInterceptor {
                 executeEarlyWork(call, random);
             }
         }
-        return random.nextInt(captureInterval) == 0 ? executeDuringCapture(call, random) : call.executeTick();
+        call.executor().setCrossChecking((call.tick() + call.shard()) % CROSS_CHECK_INTERVAL_TICKS == 0);
+        TickResult result =
+                random.nextInt(captureInterval) == 0 ? executeDuringCapture(call, random) : call.executeTick();
+        call.executor().setCrossChecking(false);
+        return result;
     }
 
     private void executeEarlyWork(TickCall call, SplittableRandom random) {

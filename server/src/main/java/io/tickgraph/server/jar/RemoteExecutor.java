@@ -17,6 +17,7 @@ final class RemoteExecutor implements IsolatedExecutor {
     private final ProgramSession session;
     private final int executorId;
     private final long memoryBytes;
+    private boolean isCrossChecking;
     private boolean isClosed;
 
     /** The event loop closes captures and must not wait for the child, so the executor's next call tells the child. */
@@ -44,9 +45,16 @@ final class RemoteExecutor implements IsolatedExecutor {
 
     @Override
     public TickResult executeTick(int tick, long[] globals, BatchSet inbox) {
-        var reply = (Reply.Tick) session.executeRequest(prepareRequest(new Request.ExecuteTick(tick, globals, inbox)));
+        var reply = (Reply.Tick)
+                session.executeRequest(prepareRequest(new Request.ExecuteTick(tick, globals, inbox, isCrossChecking)));
         session.crashes.recordTick(tick);
         return reply.result();
+    }
+
+    /** The next tick's request carries the setting. */
+    @Override
+    public void setCrossChecking(boolean isEnabled) {
+        isCrossChecking = isEnabled;
     }
 
     @Override

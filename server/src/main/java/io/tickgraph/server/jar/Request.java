@@ -35,7 +35,7 @@ sealed interface Request {
 
     record ComputeSetup(long[] globals) implements ExecutorCall {}
 
-    record ExecuteTick(int tick, long[] globals, BatchSet inbox) implements ExecutorCall {}
+    record ExecuteTick(int tick, long[] globals, BatchSet inbox, boolean isCrossChecking) implements ExecutorCall {}
 
     record PrepareNextTick() implements ExecutorCall {}
 

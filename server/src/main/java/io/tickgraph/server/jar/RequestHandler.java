@@ -158,6 +158,7 @@ final class RequestHandler {
                 }
                 case Request.ExecuteTick tick -> {
                     lastTick = tick.tick();
+                    executor.setCrossChecking(tick.isCrossChecking());
                     return new Reply.Tick(executor.executeTick(tick.tick(), tick.globals(), tick.inbox()));
                 }
                 case Request.ComputeFullDigest() -> {

@@ -35,6 +35,7 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs().get();
         SetupLog.repeatRounds(inputs.readSetupLog(), executor);
+        executor.setCrossChecking(request.record() != null && run.spec().replaysAll());
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);
