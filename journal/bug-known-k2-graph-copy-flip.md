@@ -1,0 +1,27 @@
+# A flipped bit in a graph copy committed wrong ticks
+
+**Found by** the review of known bugs, by a model.
+
+**Symptom** One flipped bit in a worker's copy of the graph served 38 and 59 wrong ticks, and then failed the run.
+
+**Cause** The copy was verified only at checkpoints.
+
+**Fix** A primary's records enter the log only after its state, and then its graph copy, have been verified. A mismatch discards
+the uncommitted ticks, and the run continues on a new copy. The commit rule is unchanged.
+
+The copy is immutable, so `GraphVerifier` reads it while ticks continue. A check inside the executor's task would have delayed
+nearly every barrier of a large cluster. It uses the log lane: model code can block all compute threads, and paced checkpoints can
+occupy the disk threads. One task reads all waiting copies, at most 1 GB per second and run, and at least every 400 ms. Setup
+rounds no longer wait for the log, or a model with a selection would read the graph in every tick.
+
+The new timing exposed a race in `SingleDifferenceTest`: a recomputation of a jar whose own audit failed first was repeated, and
+its difference from the committed tick was lost. That exception existed because a damaged copy could commit wrong ticks, so
+version 4 drops it.
+
+Still uncovered is a flip together with a crash of the same worker before the next check. A setup term of the damaged copy can
+then remain in the globals, and a jar's run can fail on the difference.
+
+**Test** `MemoryCorruptionTest.commitsNoWrongTickAfterFlipInEdge`, which replaces a test that expected wrong ticks.
+
+**Cost** By the rate limit, about a tenth of a core per run and worker, and more above 400 MB of graph per worker. Commits trail
+by up to 400 ms more, which a window of 256 ticks turns into a limit on the rate of very short ticks.
