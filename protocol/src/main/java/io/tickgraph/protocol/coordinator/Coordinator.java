@@ -61,6 +61,7 @@ public final class Coordinator implements Node, ClusterService {
     private final Environment environment;
     private final CoordinatorSettings settings;
     private final RollbackGuard log;
+    private final ActingLeader actingLeader;
     private final NodeDirectory directory;
     private final BlobNode blobs;
     private final BlobCatalog catalog;
@@ -89,6 +90,7 @@ public final class Coordinator implements Node, ClusterService {
         this.environment = environment;
         this.settings = settings;
         log = new RollbackGuard(environment, commitLog);
+        actingLeader = new ActingLeader(environment.getNanos());
         directory = new NodeDirectory(environment, settings.identity());
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
         blobs.setTransferScheduler(new TransferScheduler(PACED_BACKUP_BYTES_PER_SECOND, environment::getNanos));
@@ -115,6 +117,8 @@ public final class Coordinator implements Node, ClusterService {
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
             sendHeartbeats();
             log.verifyWitnesses();
+            actingLeader.observeHeartbeats(
+                    log.getLeaderName(), directory.getCoordinatorHeartbeats(), environment.getNanos());
             scheduler.advanceTimers(log.getLocalState());
             scheduleRuns();
         });
@@ -267,8 +271,11 @@ public final class Coordinator implements Node, ClusterService {
             lastResumeNanos = environment.getNanos();
         }
         lastHeartbeatNanos = environment.getNanos();
+        // Without the commit log this process can drive no worker, and so gives up its runs.
         var heartbeat = new ClusterMessage.CoordinatorHeartbeat(
-                settings.identity(), log.getOwnWitness(), directory.getWorkers().size());
+                settings.identity(),
+                log.getOwnWitness(),
+                log.isReachable() ? directory.getWorkers().size() : 0);
         directory.handleHeartbeat(heartbeat);
         peerAddresses.forEach(address -> environment.send(address, heartbeat));
     }
@@ -281,7 +288,9 @@ public final class Coordinator implements Node, ClusterService {
         return log.isReady()
                 && !hasBeenPaused()
                 && environment.getNanos() - lastResumeNanos > 3 * HEARTBEAT_INTERVAL_NANOS
-                && log.getLeaderName().equals(Optional.of(settings.identity().name()));
+                && actingLeader
+                        .selectName(log.getLeaderName())
+                        .equals(Optional.of(settings.identity().name()));
     }
 
     @Override

@@ -31,6 +31,7 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
     /** By process name, the witnesses that the local state did not contain when they arrived. */
     private final Map<String, LogWitness> pendingWitnesses = new TreeMap<>();
 
+    private final LogReachability reachability = new LogReachability();
     private boolean isVerifying;
     private long readyNanos;
 
@@ -53,6 +54,10 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
         }
     }
 
+    boolean isReachable() {
+        return reachability.isReachable();
+    }
+
     LogWitness getOwnWitness() {
         return new LogWitness(log.getLocalState().sequence(), log.getWitnessedPosition());
     }
@@ -62,9 +67,9 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
                 && log.getLocalLineage().containsPosition(witness.position());
     }
 
-    /** Finds out whether the local state only lags, even if no request comes. Called periodically. */
+    /** Finds out whether the local state only lags, and whether a failure has ended, even if no request comes. Called periodically. */
     void verifyWitnesses() {
-        if (!isVerifying && hasPendingWitnesses()) {
+        if (!isVerifying && (hasPendingWitnesses() || reachability.hasLastRequestFailed())) {
             isVerifying = true;
             readLinearizable(_ -> isVerifying = false);
         }
@@ -103,10 +108,14 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
             return;
         }
         var requiredWitnesses = new TreeMap<>(pendingWitnesses);
-        operation.accept(state -> requiredWitnesses.entrySet().stream()
-                .filter(entry -> state.isPresent() && !containsWitness(entry.getValue()))
-                .findFirst()
-                .ifPresentOrElse(entry -> haltProcess(entry.getKey(), entry.getValue()), () -> callback.accept(state)));
+        operation.accept(state -> {
+            reachability.recordOutcome(state.isPresent(), environment.getNanos());
+            requiredWitnesses.entrySet().stream()
+                    .filter(entry -> state.isPresent() && !containsWitness(entry.getValue()))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            entry -> haltProcess(entry.getKey(), entry.getValue()), () -> callback.accept(state));
+        });
     }
 
     private void haltProcess(String processName, LogWitness witness) {

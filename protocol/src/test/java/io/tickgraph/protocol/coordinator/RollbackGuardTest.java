@@ -2,6 +2,7 @@ package io.tickgraph.protocol.coordinator;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -33,6 +34,7 @@ class RollbackGuardTest {
         LogLineage lineage = LogLineage.EMPTY;
         long leaderId = 1;
         int unappliedCount;
+        boolean isReachable = true;
 
         void appendEntries(int count) {
             for (int index = 0; index < count; index++) {
@@ -64,7 +66,7 @@ class RollbackGuardTest {
         public void readLinearizable(Consumer<Optional<ClusterState>> callback) {
             appendEntries(unappliedCount);
             unappliedCount = 0;
-            callback.accept(Optional.of(state));
+            callback.accept(Optional.of(state).filter(_ -> isReachable));
         }
 
         @Override
@@ -118,6 +120,21 @@ class RollbackGuardTest {
         guard.readLinearizable(state -> sequences.add(state.orElseThrow().sequence()));
 
         assertEquals("[16, 19]", sequences.toString());
+    }
+
+    @Test
+    void logIsUnreachableFromRepeatedFailuresUntilAProbeSucceeds() {
+        log.isReachable = false;
+        guard.propose(COMMAND, _ -> {});
+        environment.runFor(5 * SECOND_NANOS);
+        assertTrue(guard.isReachable());
+
+        guard.verifyWitnesses();
+        assertFalse(guard.isReachable());
+
+        log.isReachable = true;
+        guard.verifyWitnesses();
+        assertTrue(guard.isReachable());
     }
 
     private static LogWitness createWitnessOf(int entryCount) {
