@@ -2,7 +2,8 @@
 
 **Found by** a review of the source of Ratis, by a model.
 
-**Symptom.** A segment named `log_0-9` has the entries 0 to 4, and its member cannot start. It was not seen in a real crash.
+**Symptom.** A segment named `log_0-9` has the entries 0 to 4. The review expected that this log cannot be opened, which is half right: Ratis opens it if it is the last segment, even if
+corruption has shortened it, and refuses it if a later one remains. Neither was seen in a real crash.
 
 **Cause.** A follower whose entries conflict with the leader's deletes later segments, shortens one and then renames it. Nothing is synced in between,
 and Ratis ignores a failure of these steps.

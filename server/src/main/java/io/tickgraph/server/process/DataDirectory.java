@@ -6,6 +6,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -40,11 +41,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Refuses a directory, existing or not, on a file system that loses synced data at a restart. */
     public static void checkDurable(Path directory) throws IOException {
-        Path existing = directory.toAbsolutePath();
-        while (!Files.exists(existing)) {
-            existing = existing.resolveSibling("");
-        }
-        String type = Files.getFileStore(existing).type();
+        String type = findFileStore(directory).type();
         if (MEMORY_FILE_SYSTEMS.contains(type)) {
             throw new InvalidInputException(directory + " is on " + type + ", which keeps files in memory only, so a "
                     + "restart of this machine would lose committed ticks. Choose a directory on a disk");
@@ -62,6 +59,23 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Opens or creates {@code root}. {@code lockTimeout} covers the exit of a process that was just killed. */
     static DataDirectory open(Path root, long clusterId, String role, Duration lockTimeout)
+            throws IOException, InterruptedException {
+        FileStore fileStore = findFileStore(root);
+        // A read-only or virtual file system also has no usable bytes, and never will.
+        FullDiskRetry.Operation<Long> usableBytes = () ->
+                fileStore.isReadOnly() || fileStore.getTotalSpace() == 0 ? Long.MAX_VALUE : fileStore.getUsableSpace();
+        return FullDiskRetry.runOperation(root, usableBytes, () -> lockAndStamp(root, clusterId, role, lockTimeout));
+    }
+
+    private static FileStore findFileStore(Path directory) throws IOException {
+        Path existing = directory.toAbsolutePath();
+        while (!Files.exists(existing)) {
+            existing = existing.resolveSibling("");
+        }
+        return Files.getFileStore(existing);
+    }
+
+    private static DataDirectory lockAndStamp(Path root, long clusterId, String role, Duration lockTimeout)
             throws IOException, InterruptedException {
         PrivateFiles.createDirectory(root);
         FileChannel lockChannel =

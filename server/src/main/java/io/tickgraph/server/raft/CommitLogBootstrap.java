@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the commit log of a new cluster. No process does this by itself, since empty disks may be lost disks. */
@@ -35,7 +36,8 @@ public final class CommitLogBootstrap {
     }
 
     /**
-     * Waits for all voters and, if none has a log, creates one and waits until each has stored it.
+     * Waits for all voters and, if none has a log, creates one and waits until each has stored it. The logs of an
+     * interrupted call are replaced if they have no command and are too few for a quorum.
      *
      * @param onPoll runs before each retry, and may abort the wait by throwing
      * @return false if a commit log exists; nothing is changed then
@@ -50,36 +52,63 @@ public final class CommitLogBootstrap {
 
     private boolean bootstrapVoters() throws IOException, InterruptedException {
         List<PeerReply.Status> statuses = fetchStatuses();
-        if (statuses.stream().anyMatch(PeerReply.Status::hasLog)) {
+        if (hasMajority(statuses, CommitLogBootstrap::isReplicating) || isAnyUsed(fetchLogUsages())) {
             return false;
         }
+        List<String> memberIds = List.of();
+        while (!statuses.stream().allMatch(CommitLogBootstrap::isReplicating)) {
+            if (needsNewMembers(statuses, memberIds)) {
+                List<PeerReply.LogUsage> usages = fetchLogUsages();
+                if (isAnyUsed(usages)) {
+                    return false;
+                }
+                checkNoLogIsLost(statuses);
+                memberIds = voterAddresses.keySet().stream()
+                        .sorted()
+                        .map(MemberIds::generateId)
+                        .toList();
+                List<String> replacedIds = usages.stream()
+                        .flatMap(usage -> usage.memberIds().stream())
+                        .toList();
+                callAllVoters(new PeerRequest.Bootstrap(memberIds, replacedIds), PeerReply.Accepted.class);
+            }
+            waitBeforeRetry(
+                    "The voters elected no leader; check that they can reach each other's Raft ports and write to their disks, and repeat this command");
+            statuses = fetchStatuses();
+        }
+        return !memberIds.isEmpty();
+    }
+
+    private static boolean isReplicating(PeerReply.Status status) {
+        return status.hasLog() && status.hasLeaderContact();
+    }
+
+    private static boolean isAnyUsed(List<PeerReply.LogUsage> usages) {
+        return usages.stream()
+                .anyMatch(usage -> usage.isUsed() && !usage.memberIds().isEmpty());
+    }
+
+    private List<PeerReply.LogUsage> fetchLogUsages() throws IOException, InterruptedException {
+        return callAllVoters(new PeerRequest.GetLogUsage(), PeerReply.LogUsage.class);
+    }
+
+    /** A member that stops before it has a log is deleted with its vote, so its id must not be used again. */
+    private static boolean needsNewMembers(List<PeerReply.Status> statuses, List<String> memberIds) {
+        return !hasMajority(statuses, PeerReply.Status::hasLog)
+                && !hasMajority(statuses, status -> !Collections.disjoint(status.memberIds(), memberIds));
+    }
+
+    private static boolean hasMajority(List<PeerReply.Status> statuses, Predicate<PeerReply.Status> condition) {
+        return 2 * statuses.stream().filter(condition).count() > statuses.size();
+    }
+
+    private static void checkNoLogIsLost(List<PeerReply.Status> statuses) throws IOException {
         Optional<String> lostLog = statuses.stream()
                 .flatMap(status -> status.findLostLog().stream())
                 .findFirst();
         if (lostLog.isPresent()) {
             throw new IOException("This cluster is not new, so nothing was changed: " + lostLog.get());
         }
-        List<String> memberIds = List.of();
-        while (!statuses.stream().allMatch(status -> status.hasLog() && status.hasLeaderContact())) {
-            if (needsNewMembers(statuses, memberIds)) {
-                memberIds = voterAddresses.keySet().stream()
-                        .sorted()
-                        .map(MemberIds::generateId)
-                        .toList();
-                callAllVoters(new PeerRequest.Bootstrap(memberIds), PeerReply.Accepted.class);
-            }
-            waitBeforeRetry("The voters elected no leader; check that they can reach each other's Raft ports");
-            statuses = fetchStatuses();
-        }
-        return true;
-    }
-
-    /** A member that stops before it has a log is deleted with its vote, so its id must not be used again. */
-    private static boolean needsNewMembers(List<PeerReply.Status> statuses, List<String> memberIds) {
-        long runningCount = statuses.stream()
-                .filter(status -> !Collections.disjoint(status.memberIds(), memberIds))
-                .count();
-        return 2 * runningCount <= statuses.size() && statuses.stream().noneMatch(PeerReply.Status::hasLog);
     }
 
     private List<PeerReply.Status> fetchStatuses() throws IOException, InterruptedException {

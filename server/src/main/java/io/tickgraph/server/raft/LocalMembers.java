@@ -78,6 +78,18 @@ final class LocalMembers {
                 foreignIds);
     }
 
+    PeerReply.LogUsage readLogUsage() throws IOException {
+        List<String> memberIds = Stream.concat(runningMembers.keySet().stream(), stoppedIds.stream())
+                .toList();
+        boolean isUsed = context.appliedState().getWitness().index() >= 0;
+        for (String memberId : memberIds) {
+            for (Path file : listLogFiles(directory.resolve(memberId))) {
+                isUsed = isUsed || isSnapshot(file) || new SegmentContent(Files.readAllBytes(file)).mayHaveCommands();
+            }
+        }
+        return new PeerReply.LogUsage(memberIds, isUsed);
+    }
+
     void createMember(String memberId, List<String> voterIds) throws IOException {
         try {
             registerMember(Member.create(context, memberId, voterIds));
@@ -140,11 +152,19 @@ final class LocalMembers {
     }
 
     private static boolean hasLogFiles(Path memberDirectory) throws IOException {
+        return !listLogFiles(memberDirectory).isEmpty();
+    }
+
+    private static List<Path> listLogFiles(Path memberDirectory) throws IOException {
         try (Stream<Path> files = Files.walk(memberDirectory)) {
-            return files.map(file -> file.getFileName().toString())
-                    .anyMatch(name -> name.startsWith("log_") || name.startsWith("snapshot."));
+            return files.filter(file -> file.getFileName().toString().startsWith("log_") || isSnapshot(file))
+                    .toList();
         } catch (NoSuchFileException exception) {
-            return false;
+            return List.of();
         }
+    }
+
+    private static boolean isSnapshot(Path file) {
+        return file.getFileName().toString().startsWith("snapshot.");
     }
 }

@@ -72,19 +72,19 @@ final class Membership {
         }
     }
 
-    synchronized void bootstrap(List<String> voterIds) throws IOException {
+    synchronized void bootstrap(List<String> voterIds, List<String> replacedIds) throws IOException {
         String name = context.settings().name();
         String ownId = MemberIds.getVoterId(voterIds, name);
         if (isRunning(ownId)) {
             return;
         }
-        if (isClosed
-                || members.getStatus().hasLog()
-                || members.getStatus().findLostLog().isPresent()) {
-            throw new IOException(name + " already has a commit log");
-        }
+        checkReplaceable(replacedIds);
         for (Member member : members.getRunningMembers()) {
             members.stopMember(member);
+        }
+        checkReplaceable(replacedIds); // A running member may have received a command since.
+        for (String memberId : members.getStoppedIds()) {
+            members.deleteMember(memberId);
         }
         members.createMember(ownId, voterIds);
         LOGGER.info("Created the commit log with voters {}", voterIds);
@@ -93,6 +93,17 @@ final class Membership {
     synchronized void close() {
         isClosed = true;
         members.getRunningMembers().forEach(Member::close);
+    }
+
+    private void checkReplaceable(List<String> replacedIds) throws IOException {
+        PeerReply.Status status = members.getStatus();
+        PeerReply.LogUsage usage = members.readLogUsage();
+        if (isClosed
+                || status.findLostLog().isPresent()
+                || usage.isUsed()
+                || (status.hasLog() && !replacedIds.containsAll(usage.memberIds()))) {
+            throw new IOException(status.name() + " already has a commit log");
+        }
     }
 
     private void superviseMember(Member member) throws IOException {

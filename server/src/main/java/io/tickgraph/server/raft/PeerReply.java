@@ -51,6 +51,14 @@ sealed interface PeerReply {
         }
     }
 
+    /**
+     * The logs of one voter process.
+     *
+     * @param memberIds its members, running or not
+     * @param isUsed whether one of them may have a command; an interrupted bootstrap leaves only configurations
+     */
+    record LogUsage(List<String> memberIds, boolean isUsed) implements PeerReply {}
+
     /** The member ids of a committed configuration that is not a joint one. */
     record Voters(List<String> memberIds) implements PeerReply {}
 

@@ -10,8 +10,11 @@ sealed interface PeerRequest {
     /** Answered by {@link PeerReply.Status}. A voter passes its own members, so that it is found at a new address. */
     record GetStatus(Map<String, HostAndPort> senderMembers) implements PeerRequest {}
 
-    /** Creates the first configuration. Refused by a process that has a log. */
-    record Bootstrap(List<String> memberIds) implements PeerRequest {}
+    /** Creates the first configuration. Refused by a process that has a log, except an unused one of {@code replacedIds}. */
+    record Bootstrap(List<String> memberIds, List<String> replacedIds) implements PeerRequest {}
+
+    /** Answered by {@link PeerReply.LogUsage}. */
+    record GetLogUsage() implements PeerRequest {}
 
     /** A protobuf request between two Ratis servers, answered by {@link PeerReply.RatisReply}. */
     record RatisCall(String memberId, Method method, byte[] message) implements PeerRequest {

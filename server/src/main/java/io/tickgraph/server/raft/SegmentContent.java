@@ -28,7 +28,7 @@ final class SegmentContent {
     /** The offset after the last valid entry, or 0 without a valid header. */
     private final int validBytes;
 
-    record Entry(long term, long index, int endOffset) {}
+    record Entry(long term, long index, int endOffset, boolean hasCommands) {}
 
     SegmentContent(byte[] content) throws IOException {
         this.content = content;
@@ -43,7 +43,7 @@ final class SegmentContent {
             LogEntryProto entry = LogEntryProto.parseDelimitedFrom(
                     new ByteArrayInputStream(content, offset, content.length - offset));
             offset = (int) endOffset;
-            entries.add(new Entry(entry.getTerm(), entry.getIndex(), offset));
+            entries.add(new Entry(entry.getTerm(), entry.getIndex(), offset, entry.hasStateMachineLogEntry()));
         }
         validBytes = offset;
     }
@@ -51,6 +51,10 @@ final class SegmentContent {
     /** Returns the entries before the first invalid one. */
     List<Entry> getEntries() {
         return entries;
+    }
+
+    boolean mayHaveCommands() {
+        return hasInvalidEntry() || entries.stream().anyMatch(Entry::hasCommands);
     }
 
     int getValidBytes() {

@@ -43,10 +43,11 @@ final class Voter implements AutoCloseable {
                 senderMembers.forEach(context.peers()::addMember);
                 yield members.getStatus();
             }
-            case PeerRequest.Bootstrap(List<String> memberIds) -> {
-                membership.bootstrap(memberIds);
+            case PeerRequest.Bootstrap(List<String> memberIds, List<String> replacedIds) -> {
+                membership.bootstrap(memberIds, replacedIds);
                 yield new PeerReply.Accepted();
             }
+            case PeerRequest.GetLogUsage() -> members.readLogUsage();
             case PeerRequest.RatisCall call -> {
                 Member target = members.findMember(member -> member.getId().equals(call.memberId()))
                         .orElseThrow(() -> new IOException("Raft member " + call.memberId() + " is not running"));

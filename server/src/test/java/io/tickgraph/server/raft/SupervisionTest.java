@@ -75,6 +75,24 @@ class SupervisionTest {
     }
 
     @Test
+    void bootstrapReplacesUnusedLogsThatAreTooFewForAQuorum() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 2)) {
+            cluster.stop("A", "B");
+            cluster.wipeDisk("B");
+            cluster.start("A", "B");
+
+            assertTrue(cluster.bootstrap());
+            cluster.commitValues("A", 1);
+
+            cluster.stop("A", "B");
+            cluster.wipeDisk("B");
+            Files.deleteIfExists(WitnessFile.getPath(cluster.getDirectory("A")));
+            cluster.start("A", "B");
+            assertFalse(cluster.bootstrap());
+        }
+    }
+
+    @Test
     void interruptedDeletionOfAMemberIsCompleted() throws Exception {
         try (var cluster = new TestCluster(directory, 1)) {
             Path remainder = cluster.getDirectory("A").resolve(MemberIds.generateId("A") + ".deleted");
