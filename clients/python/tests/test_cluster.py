@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import pandas as pd
 import pytest
 
-from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
+from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph, wait_until
 from tickgraph import Cluster, ClusterUnavailableError, InvalidInputError, Run, RunFailedError, run_sweep
 from tickgraph._calendar import TickArgument
 from tickgraph._selection import FileFormat
@@ -129,6 +129,19 @@ def test_fork_has_its_counters_before_its_first_tick(cluster: Cluster, graph_dir
     fork = parent.fork_at_tick(2, {"model.interventions": [vaccination]})
 
     assert fork.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()["doses"].tolist() == [0, 0, 0]
+
+
+def test_range_of_a_run_in_progress_has_all_committed_ticks(cluster: Cluster, graph_directory: Path) -> None:
+    overrides = {"ticks": 1_000_000, "model.outputs.counts": [{"name": "totals", "counters": "S"}]}
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, overrides)
+    try:
+        wait_until(lambda: run.get_status().committed_tick >= 0)
+        for _ in range(3):
+            last_tick = run.get_status().committed_tick
+            table = run.read_table("totals", first_tick=last_tick, last_tick=last_tick)
+            assert table["tick"].tolist() == [last_tick]
+    finally:
+        run.delete_run()
 
 
 def test_dates_replace_ticks(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:

@@ -118,3 +118,12 @@ def test_command_may_write_more_than_a_pipe_holds(tmp_path: Path, monkeypatch: p
     launcher.chmod(0o700)
     monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
     assert run_command(["export"]).endswith("\n100000")
+
+
+def test_tables_that_end_early_give_a_warning(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    launcher = tmp_path / "launcher"
+    launcher.write_text("#!/bin/sh\necho 'Wrote ticks 0..9 to results; the output tables end at tick 4' >&2\n")
+    launcher.chmod(0o700)
+    monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
+    with pytest.warns(UserWarning, match="end at tick 4"):
+        run_command(["results"])

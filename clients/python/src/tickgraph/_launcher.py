@@ -1,10 +1,12 @@
 """Runs the tickgraph command for the operations that involve its file formats."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
+import warnings
 from pathlib import Path
 
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
@@ -14,6 +16,7 @@ PathArgument = str | os.PathLike[str]
 INVALID_INPUT_EXIT_STATUS = 2
 # The command has no exit status of its own for an outage.
 OUTAGE_MESSAGE_PREFIX = "No coordinator completed the request"
+MISSING_ROWS_MESSAGE = re.compile(r"the output tables end at tick -?\d+")
 
 
 def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
@@ -42,8 +45,14 @@ def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
             process.terminate()
         if process.returncode != 0:
             raise create_command_error(arguments[0], process.returncode, "".join(error_lines))
+        warn_about_missing_rows("".join(error_lines))
         output_file.seek(0)
         return output_file.read().strip()
+
+
+def warn_about_missing_rows(error_output: str) -> None:
+    if match := MISSING_ROWS_MESSAGE.search(error_output):
+        warnings.warn(f"The rows of the last committed ticks are not stored yet: {match[0]}", stacklevel=2)
 
 
 def find_launcher() -> str:

@@ -14,7 +14,7 @@ from pathlib import Path
 import pandas as pd
 from tqdm.auto import tqdm
 
-from tickgraph._launcher import create_command_error, create_environment, find_launcher
+from tickgraph._launcher import create_command_error, create_environment, find_launcher, warn_about_missing_rows
 from tickgraph._selection import Selection
 from tickgraph._tables import Column, read_table_file
 
@@ -64,6 +64,7 @@ class TableProcess:
             raise
         if response["exit_status"] != 0:
             raise create_command_error(COMMAND_NAME, response["exit_status"], response["error_output"])
+        warn_about_missing_rows(response["error_output"])
         return list(response["columns"])
 
     def _exchange_line(self, request: bytes, listener: ProgressListener) -> bytes:

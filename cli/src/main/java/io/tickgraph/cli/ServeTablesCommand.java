@@ -51,7 +51,7 @@ final class ServeTablesCommand implements Callable<Integer> {
             @Nullable String to,
             String outputDirectory) {}
 
-    /** The columns of the file, or what {@code tickgraph results} would have returned and printed about a failure. */
+    /** The columns of the file, and what {@code tickgraph results} would return and print about a failure or missing rows. */
     record Response(int exitStatus, String errorOutput, List<TableColumn> columns) {}
 
     @Override
@@ -77,7 +77,7 @@ final class ServeTablesCommand implements Callable<Integer> {
     private static Response executeRequest(ClusterClient client, Request request, PrintStream responses) {
         try {
             Future<RunStatus> status = EXECUTOR.submit(() -> client.getRun(request.runId()));
-            List<TableColumn> columns = new RunResults(client, request.runId())
+            RunResults.WrittenTable table = new RunResults(client, request.runId())
                     .selectTable(request.table())
                     .selectFormat(OutputFormat.valueOf(request.format().toUpperCase(Locale.ROOT)))
                     .selectTicks(request.from(), request.to())
@@ -85,7 +85,8 @@ final class ServeTablesCommand implements Callable<Integer> {
                             ResultTasks.awaitResult(status),
                             Path.of(request.outputDirectory()),
                             (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes));
-            return new Response(ExitCode.OK, "", columns);
+            return new Response(
+                    ExitCode.OK, table.extent().describeMissingRows().orElse(""), table.columns());
         } catch (IOException | RuntimeException exception) {
             var errorOutput = new StringWriter();
             int exitStatus = Main.reportFailure(exception, new PrintWriter(errorOutput));

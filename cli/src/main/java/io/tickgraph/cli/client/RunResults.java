@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,6 +54,7 @@ public final class RunResults {
     private static final int MAX_TICKS_PER_REQUEST = 4096;
     private static final int MAX_COUNTERS_PER_REQUEST = 200_000;
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SEAL_TIMEOUT = Duration.ofMinutes(1);
 
     private final ClusterClient client;
     private final long runId;
@@ -67,7 +69,17 @@ public final class RunResults {
     private TransferListener tickListener = TransferListener.NONE;
 
     /** The ticks in {@code ticks.csv}, and the last of the output tables, which trail it while the run is in progress. */
-    public record Extent(int firstTick, int lastTick, int lastOutputTick) {}
+    public record Extent(int firstTick, int lastTick, int lastOutputTick) {
+        /** Returns an empty result if the tables have all ticks. */
+        public Optional<String> describeMissingRows() {
+            return lastOutputTick < lastTick
+                    ? Optional.of("the output tables end at tick " + lastOutputTick)
+                    : Optional.empty();
+        }
+    }
+
+    /** A table's columns, and the ticks that it has. */
+    public record WrittenTable(List<TableColumn> columns, Extent extent) {}
 
     /** The last committed tick, which may be -1, and whether the results end with it. */
     public record Target(int lastTick, boolean isFinal) {}
@@ -208,22 +220,41 @@ public final class RunResults {
     }
 
     /**
-     * Writes only the file of the selected table, as of {@code status}, to the empty {@code directory}, and returns its
-     * columns. Throws if the run has suspect ticks.
+     * Writes only the file of the selected table, as of {@code status}, to the empty {@code directory}. Throws if
+     * the run has suspect ticks, or if the table would lack committed ticks of a range whose end was selected.
      */
-    public List<TableColumn> writeTable(RunStatus status, Path directory, TransferListener listener)
-            throws IOException {
+    public WrittenTable writeTable(RunStatus status, Path directory, TransferListener listener) throws IOException {
         int lastTick = checkSelectedTicks(status);
         if (status.hasSuspectTicks()) {
             throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
                     + " could not be reproduced. " + status.reason());
         }
-        return streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, _ -> {})
-                .filesByName()
-                .values()
-                .iterator()
-                .next()
-                .columns();
+        int expectedTick = Math.min(lastTick, lastSelectedTick);
+        if (lastSelectedTick < Integer.MAX_VALUE) {
+            awaitOutputTick(expectedTick, status);
+        }
+        WrittenTables tables = streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, _ -> {});
+        return new WrittenTable(
+                tables.filesByName().values().iterator().next().columns(),
+                new Extent(firstSelectedTick, expectedTick, Math.min(tables.lastTick(), expectedTick)));
+    }
+
+    /** The rows of a committed tick become available when their part is sealed. */
+    private void awaitOutputTick(int tick, RunStatus status) throws IOException {
+        if (status.hasSucceeded()) {
+            return;
+        }
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
+        long startNanos = System.nanoTime();
+        int outputTick;
+        while ((outputTick = client.getOutputs(runId).outputTick()) < tick) {
+            if (System.nanoTime() - startNanos > SEAL_TIMEOUT.toNanos()) {
+                throw new IOException("The output tables of run " + runId + " end at tick " + outputTick
+                        + ", before the selected tick " + tick
+                        + ". Select an earlier last tick, or repeat this later.");
+            }
+            backoff.sleepBeforeRetry();
+        }
     }
 
     /** Returns the last committed tick; throws if it precedes the selection. */

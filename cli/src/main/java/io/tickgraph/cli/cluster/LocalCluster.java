@@ -21,8 +21,8 @@ import java.util.function.BooleanSupplier;
 /** A cluster of real processes on this machine's loopback interface, with all its files in one directory. */
 public final class LocalCluster {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
-    private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+    static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
+    static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory;

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class LocalLauncher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalLauncher.class);
     private static final Duration PORT_RELEASE_DELAY = Duration.ofSeconds(1);
+    private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory;
     private final Path layoutFile;
@@ -50,6 +53,7 @@ final class LocalLauncher implements AutoCloseable {
         checkNamesExist(requestedNames, allNames);
         Map<String, Long> pids = readPids();
         Map<String, Long> runningPids = findRunningPids(layout);
+        checkNoHiddenProcess(layout, runningPids.keySet(), pids);
         pids.putAll(runningPids);
         // A process that has never run is always launched, so that every entry of cluster.json has a real pid.
         List<String> launchedNames = allNames.stream()
@@ -128,6 +132,31 @@ final class LocalLauncher implements AutoCloseable {
             }
         }
         return pids;
+    }
+
+    /** Refuses a cluster with a running process whose marker is not visible from this path or PID namespace. */
+    private void checkNoHiddenProcess(LocalLayout layout, Set<String> foundNames, Map<String, Long> recordedPids)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            List<String> names = layout.listLockedNames(directory).stream()
+                    .filter(name -> !foundNames.contains(name))
+                    .toList();
+            if (names.isEmpty()) {
+                return;
+            }
+            // A killed process loses its command line first, and releases its lock only after its memory.
+            boolean isExiting = names.stream()
+                    .flatMap(name -> Stream.ofNullable(recordedPids.get(name)))
+                    .anyMatch(pid -> ProcessHandle.of(pid).isPresent() && !LocalCluster.isRunning(pid));
+            Duration timeout = isExiting ? LocalCluster.KILL_TIMEOUT : LocalCluster.STOP_TIMEOUT;
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new InvalidInputException(
+                        "The data directories of " + names + " in " + directory
+                                + " are in use. Repeat this command with the path, and on the machine or container, that started them");
+            }
+            Thread.sleep(LOCK_POLL_INTERVAL);
+        }
     }
 
     private Map<String, Long> readPids() {

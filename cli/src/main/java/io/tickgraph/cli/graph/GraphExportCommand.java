@@ -84,9 +84,11 @@ public final class GraphExportCommand implements Callable<Integer> {
         }
         if (format == OutputFormat.CSV) {
             words.add("--header --escaped-formulas");
+            boolean hasNumericName = schema.vertexAttributes().stream()
+                    .anyMatch(attribute -> attribute.name().matches("[0-9]+"));
             String positions = IntStream.range(0, schema.vertexAttributes().size())
                     .filter(index -> schema.vertexAttributes().get(index).type() == AttributeType.CATEGORICAL)
-                    .mapToObj(index -> Integer.toString(index + 2))
+                    .mapToObj(index -> (hasNumericName ? "position:" : "") + (index + 2))
                     .collect(Collectors.joining(","));
             if (!positions.isEmpty()) {
                 words.add("--categorical " + positions);

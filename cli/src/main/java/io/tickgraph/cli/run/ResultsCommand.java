@@ -77,8 +77,6 @@ public final class ResultsCommand extends ExistingRunCommand {
 
     static void reportExtent(RunResults.Extent extent, Path outputDirectory) {
         System.err.println("Wrote ticks " + extent.firstTick() + ".." + extent.lastTick() + " to " + outputDirectory
-                + (extent.lastOutputTick() < extent.lastTick()
-                        ? "; the output tables end at tick " + extent.lastOutputTick()
-                        : ""));
+                + extent.describeMissingRows().map(text -> "; " + text).orElse(""));
     }
 }

@@ -99,19 +99,12 @@ final class MergedTables {
 
     /** A column that a run lacks is empty in its rows. */
     private WrittenFile writeTable(Path path, List<Part> parts, LongConsumer listener) throws IOException {
-        List<TableColumn> valueColumns =
-                parts.stream().flatMap(part -> part.columns.stream()).distinct().toList();
-        var columns = new ArrayList<>(keyColumns);
-        valueColumns.forEach(column -> columns.add(
-                parts.stream().allMatch(part -> part.columns.contains(column)) ? column : column.toNullable()));
+        var union = new MergedColumns(parts.stream().map(Part::columns).toList());
+        List<TableColumn> columns = union.listColumns(keyColumns);
         try (var file = new PendingFile(path);
                 var csv = new MergedCsvWriter(file.getPartialPath(), TableColumn.listNames(columns), listener)) {
             for (Part part : parts) {
-                csv.appendFile(
-                        part.file,
-                        part.columns.size(),
-                        part.keyFields,
-                        valueColumns.stream().mapToInt(part.columns::indexOf).toArray());
+                csv.appendFile(part.file, part.columns.size(), part.keyFields, union.findIndexes(part.columns));
             }
             var writtenFile = new WrittenFile(columns, csv.finishFile());
             file.commitFile();

@@ -63,6 +63,11 @@ final class RunStore {
         }
     }
 
+    /** Returns the file whose existence records that this sweep added the graph {@code graphId} to a cluster. */
+    Path getGraphMarker(String graphId) throws IOException {
+        return directory.resolve(".graph-" + readSweepId() + "-" + graphId);
+    }
+
     /**
      * Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. The id
      * is bound to the directory's inode, so a renamed directory keeps it, and a copy has no claim to the original's runs.

@@ -118,7 +118,7 @@ public final class SweepCommand implements Callable<Integer> {
             Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
             throws IOException {
         try (var client = cluster.openClient()) {
-            String graphId = uploadGraph(client, models, sweep.countRuns());
+            String graphId = uploadGraph(client, models, store, sweep.countRuns());
             models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
             var backend = new ClusterBackend(
                     client,
@@ -130,15 +130,17 @@ public final class SweepCommand implements Callable<Integer> {
             executeSweep(sweep, models, store, directory, backend, progressBar);
             if (deletesRuns) {
                 backend.deleteRuns();
-                if (!graphId.equals(models.getGraph().graphId())) {
+                if (!graphId.equals(models.getGraph().graphId()) && Files.exists(store.getGraphMarker(graphId))) {
                     backend.deleteGraphIfUnused();
+                    Files.delete(store.getGraphMarker(graphId));
                 }
             }
         }
     }
 
     /** Returns the graph id. Concurrent runs use all machines even if each has one shard. */
-    private String uploadGraph(ClusterClient client, SweepModels models, int runCount) throws IOException {
+    private String uploadGraph(ClusterClient client, SweepModels models, RunStore store, int runCount)
+            throws IOException {
         GraphManifest graph = models.getGraph();
         if (runCount == 1
                 || !SweepGraph.hasMergeableShards(graph)
@@ -146,6 +148,13 @@ public final class SweepCommand implements Callable<Integer> {
             return StoredGraphCommands.uploadGraph(client, graphDirectory).graphId();
         }
         try (var merged = SweepGraph.openGraph(graphDirectory, getScratchDirectory(), models, true)) {
+            // The copy has the id of any other graph with the same content and one shard, which a user may have
+            // uploaded.
+            String graphId = GraphDirectory.readManifest(merged.directory()).graphId();
+            if (client.listGraphs().stream()
+                    .noneMatch(stored -> stored.graphId().equals(graphId))) {
+                Files.write(store.getGraphMarker(graphId), new byte[0]);
+            }
             return StoredGraphCommands.uploadGraph(client, merged.directory()).graphId();
         }
     }

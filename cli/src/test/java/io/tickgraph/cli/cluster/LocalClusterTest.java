@@ -114,6 +114,8 @@ class LocalClusterTest {
             }
             IOException failure = assertThrows(IOException.class, new LocalCluster(alias)::stopClusterAndVerify);
             assertTrue(String.valueOf(failure.getMessage()).contains("still in use"), failure::toString);
+            assertThrows(InvalidInputException.class, () -> new LocalCluster(alias).startCluster(SMALL));
+            assertFalse(Files.exists(alias.resolve(ClusterFile.FILE_NAME)));
         } finally {
             cluster.stopClusterAndVerify();
         }

@@ -47,6 +47,13 @@ class GraphExportCommandTest {
     }
 
     @Test
+    void reproducesAttributesWhoseNamesAreNumbers() throws Exception {
+        Files.writeString(directory.resolve("contacts.csv"), "source,target\n1,2\n");
+        Files.writeString(directory.resolve("persons.csv"), "id,1,2,3\n1,10,20,30\n2,11,21,31\n");
+        assertRoundTrip("graph import contacts.csv --people persons.csv --header --categorical name:1", "csv");
+    }
+
+    @Test
     void writesUndirectedEdgeOnceAndKeepsExistingFiles() throws Exception {
         var cli = new CommandRunner(directory);
         Files.writeString(directory.resolve("edges.csv"), "2 1\n1 2\n2 2\n");

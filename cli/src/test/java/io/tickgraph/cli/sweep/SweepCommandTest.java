@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.cli.run.TemporaryCluster;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.ShardMerger;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,6 +99,13 @@ class SweepCommandTest {
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(List.of(), cluster.getClient().listRuns());
             assertEquals(List.of(), cluster.getClient().listGraphs());
+
+            try (Graph graph = Graph.load(directory.resolve("graph"))) {
+                ShardMerger.writeMergedGraph(graph, directory.resolve("one-shard"));
+            }
+            cluster.getClient().uploadGraph(directory.resolve("one-shard"), TransferListener.NONE);
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
+            assertEquals(1, cluster.getClient().listGraphs().size());
         }
         runner.assertSameFiles("local", "remote", SWEEP_FILES);
         for (String[] run : runs) {
@@ -131,6 +141,27 @@ class SweepCommandTest {
         writeSweep("set = { ticks = 0 }");
         runner.assertSuccess(COMMAND + "merged");
         assertFalse(Files.exists(directory.resolve("merged/sweep-counts.csv")));
+    }
+
+    @Test
+    void mergesColumnsOfOneNameAndKeepsTheDateLast() throws Exception {
+        Files.writeString(directory.resolve("edges.csv"), "source,target\n1,2\n");
+        Files.writeString(directory.resolve("people.csv"), "id,age,seed\n1,30,4\n2,30,4\n");
+        runner.assertSuccess("graph import edges.csv --people people.csv --output graph");
+        writeSweep("""
+                set = { ticks = 0, 'model.seeds.0.count' = 1, 'model.start_date' = 2024-03-01 }
+                [[scenarios]]
+                name = "years"
+                set."model.outputs.counts" = [{ name = "cases", by = ["age"], counters = "I" }]
+                [[scenarios]]
+                name = "bands"
+                set."model.outputs.counts" = [{ name = "cases", by = [{ attribute = "age", breaks = [18] }, "seed"], counters = "I" }]
+                """);
+        runner.assertSuccess(COMMAND + "merged");
+        List<String> lines = Files.readAllLines(directory.resolve("merged/sweep-cases.csv"));
+        assertEquals("scenario,replicate,seed,tick,age,I,seed_1,date", lines.getFirst());
+        assertEquals("years,0,7,0,30,1,,2024-03-01", lines.get(1));
+        assertEquals("bands,0,7,0,18+,1,4,2024-03-01", lines.getLast());
     }
 
     @Test

@@ -75,6 +75,8 @@ class SweepFileTest {
             scenarios = [{ name = 'a', set = { 'model.a' = 1 } }];grid.'model.a.b' = [1] | top-level [grid] varies
             scenarios = [{ name = 'a', set = { 'model.a_file' = 'base.toml' } }];grid.'model.a.b' = [1] | top-level [grid] varies
             grid = { 'model.a' = [1], 'model.a_file' = ['base.toml'] }                 | 'model.a' is set twice
+            scenarios = [{ name = 'a', set = { 'model."a".00' = 1 } }];grid.'model.a.0' = [1, 2] | top-level [grid] varies
+            scenarios = [{ name = 'a', set = { 'model.a.0.b' = 1 } }];grid.'model.a' = [[{ b = 2 }]] | replaces an entry of 'model.a'
             replicates = 100000;grid.'model.a' = [1, 2]                                | the limit is 100000
             """)
     void refusesInvalidInputWithItsLine(String lines, String expectedMessage) {

@@ -33,7 +33,13 @@ public final class SweepFile {
     private final Map<String, Set<Parameter.Kind>> gridKinds = new LinkedHashMap<>();
     private int variantCount;
 
-    private record GridPoint(Map<String, String> values, Scenario scenario) {}
+    private record GridPoint(Map<String, Parameter> values, Scenario scenario) {
+        Map<String, String> formatLabels() {
+            var labels = new LinkedHashMap<String, String>();
+            values.forEach((key, value) -> labels.put(key, formatLabel(value)));
+            return labels;
+        }
+    }
 
     private SweepFile(Path directory) {
         this.directory = directory;
@@ -54,7 +60,8 @@ public final class SweepFile {
             int forkTick = forkRule.orElse(null) instanceof Sweep.ForkAtTick
                     ? parent.parseTick(root.get("fork").get("tick"), parent.getFinalTick())
                     : 0;
-            groups.add(new Sweep.Group(point.values(), parent, forkTick, parseVariants(root.get("scenarios"), point)));
+            groups.add(new Sweep.Group(
+                    point.formatLabels(), parent, forkTick, parseVariants(root.get("scenarios"), point)));
         }
         int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
@@ -92,11 +99,13 @@ public final class SweepFile {
             if (name.isBlank() || !names.add(name)) {
                 throw entry.get("name").createError("expected a unique, non-empty name, found '" + name + "'");
             }
+            checkLabelsKept(entry.get("set"), parent.values());
+            checkLabelsKept(entry.get("grid"), parent.values());
             Scenario scenario = applySettings(parent.scenario(), entry.get("set"), fixedKeys);
             List<GridPoint> points = expandGrid(scenario, entry.get("grid"), fixedKeys);
             variantCount += points.size();
             checkLimit(entry, variantCount, MAX_VARIANT_COUNT, "parameter combinations");
-            points.forEach(point -> variants.add(new Sweep.Variant(name, point.values(), point.scenario())));
+            points.forEach(point -> variants.add(new Sweep.Variant(name, point.formatLabels(), point.scenario())));
         }
         return variants;
     }
@@ -119,11 +128,13 @@ public final class SweepFile {
         var points = new ArrayList<GridPoint>();
         for (int index = 0; index < samples.size(); index++) {
             Parameter sample = samples.get(index);
-            var sampleValues = new LinkedHashMap<>(Map.of(SAMPLE_COLUMN, Integer.toString(index)));
+            var sampleValues = new LinkedHashMap<String, Parameter>();
+            sampleValues.put(SAMPLE_COLUMN, new TrackedParameter(new Node.Scalar((long) index, "")));
             for (String key : sample.getKeys()) {
                 recordKind(key, sample.get(key).getKind());
-                sampleValues.put(normalizeKey(key), formatLabel(sample.get(key)));
+                sampleValues.put(normalizeKey(key), sample.get(key));
             }
+            checkLabelsKept(grid, sampleValues);
             var fixedKeys = new HashSet<>(SHARED_KEYS);
             fixedKeys.addAll(sampleValues.keySet());
             for (GridPoint point : expandGrid(applySettings(base, sample, SHARED_KEYS), grid, fixedKeys)) {
@@ -159,7 +170,7 @@ public final class SweepFile {
             for (GridPoint point : points) {
                 for (Parameter value : grid.get(key).asList()) {
                     var values = new LinkedHashMap<>(point.values());
-                    values.put(normalizeKey(key), formatLabel(value));
+                    values.put(normalizeKey(key), value);
                     extendedPoints.add(new GridPoint(values, applyOverride(point.scenario(), key, value)));
                 }
             }
@@ -193,6 +204,39 @@ public final class SweepFile {
             }
         }
         return table.getKeys().stream().sorted(KEY_ORDER).toList();
+    }
+
+    /** Refuses a key of {@code table} that replaces an entry of one of {@code variedValues}, whose label would be false. */
+    private static void checkLabelsKept(Parameter table, Map<String, Parameter> variedValues) {
+        for (String key : table.getKeys()) {
+            List<String> path = parseTargetPath(key);
+            variedValues.forEach((variedKey, value) -> {
+                List<String> prefix = parseTargetPath(variedKey);
+                if (path.size() > prefix.size()
+                        && path.subList(0, prefix.size()).equals(prefix)
+                        && hasEntry(value, path.subList(prefix.size(), path.size()))) {
+                    throw table.get(key)
+                            .createError(
+                                    "this replaces an entry of '" + variedKey + "', which the top-level [grid] varies");
+                }
+            });
+        }
+    }
+
+    private static boolean hasEntry(Parameter value, List<String> path) {
+        if (path.isEmpty()) {
+            return true;
+        }
+        String name = path.getFirst();
+        List<String> rest = path.subList(1, path.size());
+        return switch (value.getKind()) {
+            case TABLE -> value.getKeys().contains(name) && hasEntry(value.get(name), rest);
+            case LIST ->
+                NUMBER.matcher(name).matches()
+                        && Integer.parseInt(name) < value.asList().size()
+                        && hasEntry(value.asList().get(Integer.parseInt(name)), rest);
+            default -> false;
+        };
     }
 
     private Scenario applyOverride(Scenario scenario, String key, Parameter value) {
@@ -231,9 +275,21 @@ public final class SweepFile {
         return key.strip().replace('[', '.').replace("]", "");
     }
 
-    /** Returns the key that an override replaces, which is {@code X} for {@code X_file}. */
     private static String findTargetKey(String key) {
-        return normalizeKey(key).replaceFirst("_file([\"']?)$", "$1");
+        return String.join(".", parseTargetPath(key));
+    }
+
+    /** Returns the path that an override replaces, equal for all spellings. That of {@code X_file} is {@code X}. */
+    private static List<String> parseTargetPath(String key) {
+        var path = new ArrayList<String>();
+        try {
+            path.addAll(KeyOverride.parseArgument(key + "=0").keyPath());
+        } catch (InvalidInputException _) {
+            return List.of(key); // Applying the override reports the error with its line.
+        }
+        path.replaceAll(name -> NUMBER.matcher(name).matches() ? Integer.toString(Integer.parseInt(name)) : name);
+        path.add(path.removeLast().replaceFirst("_file$", ""));
+        return path;
     }
 
     private static String formatLabel(Parameter value) {
