@@ -10,13 +10,18 @@ public interface GlobalPlan {
     /** Returns the globals before tick 0 and before any setup round. */
     long[] createInitialGlobals();
 
-    /** Converts the globals that {@code parent} had after {@code tick} for a fork that continues under this plan. */
+    /** Converts the globals that {@code parent} had after {@code tick} for a fork that continues under this plan. Like {@link #advanceGlobals}, it may throw {@link GlobalsLimitException}. */
     long[] inheritGlobals(GlobalPlan parent, long[] parentGlobals, int tick);
 
     /**
      * Returns whether a setup round, such as a step in the selection of an exact sample, must precede the next tick.
      */
     boolean needsSetup(long[] globals);
+
+    /** Returns a lower bound on the size of one shard's term in the next setup round. */
+    default long estimateSetupTermBytes(long[] globals) {
+        return 0;
+    }
 
     /** Applies the result of {@link SetupTerm#mergeTerms} for {@link ShardExecutor#computeSetup} of all shards. */
     long[] applySetup(long[] globals, long[] term);

@@ -16,16 +16,19 @@ public final class SetupTerm {
     /** Returns the encoded term of all shards that the encoded {@code terms} of one round cover. */
     public static long[] mergeTerms(List<long[]> terms) {
         var merged = new SetupTerm();
-        int summandCount = countSummands(terms.getFirst());
-        merged.summands.size(summandCount);
-        long[] sums = merged.summands.elements();
-        for (long[] term : terms) {
-            for (int index = 0; index < summandCount; index++) {
-                sums[index] += term[index];
-            }
-            merged.items.addElements(merged.items.size(), term, summandCount, term.length - 1 - summandCount);
-        }
+        terms.forEach(merged::addTerm);
         return merged.encodeTerm();
+    }
+
+    /** Merges the encoded {@code term} into this one, which is empty or belongs to the same round. */
+    public void addTerm(long[] term) {
+        int summandCount = countSummands(term);
+        summands.size(Math.max(summands.size(), summandCount));
+        long[] sums = summands.elements();
+        for (int index = 0; index < summandCount; index++) {
+            sums[index] += term[index];
+        }
+        items.addElements(items.size(), term, summandCount, term.length - 1 - summandCount);
     }
 
     /** Returns the items of an encoded term. Its summands start at index 0. */

@@ -12,6 +12,11 @@ public interface ShardProgram {
     /** Returns the approximate memory of an executor of {@code shard}, without its memory-mapped topology. */
     long estimateMemoryBytes(int shard);
 
+    /** Returns the approximate size of an executor's objects on the heap of this JVM. */
+    default long estimateExecutorHeapBytes() {
+        return 0;
+    }
+
     /** Creates an executor on the content of the shard's graph file, which must stay mapped until it is closed. */
     ShardExecutor createExecutor(int shard, MemorySegment shardFile);
 

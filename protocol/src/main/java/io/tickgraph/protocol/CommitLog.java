@@ -13,6 +13,9 @@ public interface CommitLog<S, C> {
     String ROLLBACK_ADVICE = "Several coordinator disks were rolled back to outdated data directories. Stop all"
             + " coordinators, and follow \"Several outdated coordinators\" in docs/operations.md.";
 
+    /** The largest encoded command that the log accepts. */
+    int MAX_COMMAND_BYTES = 15 << 20;
+
     /** Returns the locally applied state, which may be stale but contains only committed commands. */
     S getLocalState();
 

@@ -42,6 +42,11 @@ final class Cli implements AutoCloseable {
         javaOptions = "";
     }
 
+    /** Applies to the commands and processes that start later. */
+    void addJavaOption(String option) {
+        javaOptions += " " + option;
+    }
+
     /** Runs a command that must succeed, and returns its stdout. */
     String runCommand(Object... arguments) throws Exception {
         return startCommand(arguments).waitForExit(0).stdout();

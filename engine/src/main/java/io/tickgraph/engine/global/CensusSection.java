@@ -16,8 +16,10 @@ record CensusSection(List<Integer> groupCounts, int offset) {
         return !groupCounts.isEmpty() && globals[offset] == 0;
     }
 
-    int countBins(long[] globals) {
-        return isIncomplete(globals) ? groupCounts.stream().reduce(0, Math::addExact) : 0;
+    long countBins(long[] globals) {
+        return isIncomplete(globals)
+                ? groupCounts.stream().mapToLong(Integer::longValue).sum()
+                : 0;
     }
 
     /** Sets to 1 the bin of each group that has one of {@code vertices}. */

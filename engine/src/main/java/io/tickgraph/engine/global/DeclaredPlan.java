@@ -120,7 +120,7 @@ public final class DeclaredPlan implements GlobalPlan {
         int vertexCount = graph.getVertexCount();
         int[] incompleteSamples = findIncompleteSamples(globals);
         int sampleBinCount = incompleteSamples.length * SampleSelection.BIN_COUNT;
-        long[] histograms = new long[sampleBinCount + censuses.countBins(globals)];
+        long[] histograms = new long[Math.toIntExact(sampleBinCount + censuses.countBins(globals))];
         if (censuses.isIncomplete(globals)) {
             CensusSection.markGroups(model.censuses(), vertexCount, vertices, histograms, sampleBinCount);
         }
@@ -188,6 +188,13 @@ public final class DeclaredPlan implements GlobalPlan {
         return findIncompleteSamples(globals).length > 0
                 || censuses.isIncomplete(globals)
                 || (!selections.isEmpty() && selections.stream().anyMatch(state -> state.needsRound(globals)));
+    }
+
+    @Override
+    public long estimateSetupTermBytes(long[] globals) {
+        return Long.BYTES
+                * ((long) findIncompleteSamples(globals).length * SampleSelection.BIN_COUNT
+                        + censuses.countBins(globals));
     }
 
     @Override

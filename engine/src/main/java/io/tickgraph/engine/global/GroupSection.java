@@ -61,8 +61,9 @@ record GroupSection(List<GroupTrigger> triggers, int offset) {
     }
 
     private List<GroupTable> createTables() {
+        var budget = new GroupTable.Budget();
         return triggers.stream()
-                .map(trigger -> new GroupTable(trigger.threshold()))
+                .map(trigger -> new GroupTable(trigger.threshold(), budget))
                 .toList();
     }
 
@@ -71,8 +72,9 @@ record GroupSection(List<GroupTrigger> triggers, int offset) {
             return List.of();
         }
         ByteReader input = readBytes(globals, findTablesOffset(globals));
+        var budget = new GroupTable.Budget();
         return triggers.stream()
-                .map(trigger -> GroupTable.readTable(trigger.threshold(), input))
+                .map(trigger -> GroupTable.readTable(trigger.threshold(), budget, input))
                 .toList();
     }
 

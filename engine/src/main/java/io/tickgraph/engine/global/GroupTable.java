@@ -2,6 +2,7 @@ package io.tickgraph.engine.global;
 
 import io.tickgraph.api.GroupThreshold;
 import io.tickgraph.api.GroupTrigger;
+import io.tickgraph.engine.GlobalsLimitException;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import java.util.Arrays;
@@ -19,14 +20,34 @@ final class GroupTable {
     private static final int WINDOW = EVENTS + 1;
 
     private final GroupThreshold threshold;
+    private final Budget budget;
     private final Map<Integer, long[]> rowsByGroup = new TreeMap<>();
 
-    GroupTable(GroupThreshold threshold) {
+    /** Limits the rows of all tables of one run. */
+    static final class Budget {
+        /** A word is encoded in at least one byte, and every commit has all of them. */
+        private static final long MAX_WORD_COUNT = 15 << 20;
+
+        private long wordCount;
+
+        private long[] allocateRow(int rowLength) {
+            wordCount += rowLength;
+            if (wordCount > MAX_WORD_COUNT) {
+                throw new GlobalsLimitException("the thresholds by group need more than " + MAX_WORD_COUNT
+                        + " values, which is the limit; each group takes its window plus " + WINDOW
+                        + ". Use fewer groups or a shorter window");
+            }
+            return new long[rowLength];
+        }
+    }
+
+    GroupTable(GroupThreshold threshold, Budget budget) {
+        this.budget = budget;
         this.threshold = threshold;
     }
 
-    static GroupTable readTable(GroupThreshold threshold, ByteReader input) {
-        var table = new GroupTable(threshold);
+    static GroupTable readTable(GroupThreshold threshold, Budget budget, ByteReader input) {
+        var table = new GroupTable(threshold, budget);
         for (int count = input.readCount(); count > 0; count--) {
             Arrays.setAll(table.findOrAddRow(input.readCount()), _ -> input.readSigned());
         }
@@ -97,6 +118,6 @@ final class GroupTable {
     }
 
     private long[] findOrAddRow(int group) {
-        return rowsByGroup.computeIfAbsent(group, _ -> new long[WINDOW + threshold.windowTicks()]);
+        return rowsByGroup.computeIfAbsent(group, _ -> budget.allocateRow(WINDOW + threshold.windowTicks()));
     }
 }

@@ -26,6 +26,9 @@ record ModelProgram(
         implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
+    /** A column with its name, checksums and cache entries. */
+    private static final long HEAP_BYTES_PER_FIELD = 512;
+
     /** The active sets, and the undo log of early updates at its limit. */
     private static final double UPDATE_BYTES_PER_VERTEX = 5;
 
@@ -85,6 +88,11 @@ record ModelProgram(
                 + signalProgram.estimateVertexBytes(
                         meanDegree, cutDegree, manifest.schema().directed());
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
+    }
+
+    @Override
+    public long estimateExecutorHeapBytes() {
+        return HEAP_BYTES_PER_FIELD * model.fields().size();
     }
 
     @Override

@@ -4,8 +4,13 @@ import io.tickgraph.storage.LogPosition;
 
 /** Work other than a tick that a shard's primary does once. */
 public sealed interface Job {
-    /** Computes a shard's term of a setup round. */
-    record Setup(long[] globals) implements Job {}
+    /** Computes a shard's term of a setup round, which has at least {@code termBytes}. */
+    record Setup(long[] globals, long termBytes) implements Job {
+        /** Returns whether a term for every shard at once could fill a heap. */
+        public boolean isLarge() {
+            return termBytes > 64 << 10;
+        }
+    }
 
     /** Checks a shard's whole state against its digest. */
     record VerifyState() implements Job {}

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run;
 
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.GlobalsLimitException;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -82,12 +83,18 @@ public final class RunCoordinator {
         Frontier committed = run.progress()
                 .frontier()
                 .orElseGet(() -> Frontier.createInitial(spec.getShardCount(), plan.createInitialGlobals()));
-        long[] globals = spec.origin()
-                .filter(origin -> origin.tick() == committed.tick())
-                .map(origin -> services.engine().decodeGlobalPlan(origin.spec().globalPlan()))
-                .map(parentPlan -> plan.inheritGlobals(parentPlan, committed.globals(), committed.tick()))
-                .orElse(committed.globals());
         proposer = new RunUpdateProposer(scope, services.commitLog(), cluster, run);
+        long[] globals = committed.globals();
+        try {
+            globals = spec.origin()
+                    .filter(origin -> origin.tick() == committed.tick())
+                    .map(origin ->
+                            services.engine().decodeGlobalPlan(origin.spec().globalPlan()))
+                    .map(parentPlan -> plan.inheritGlobals(parentPlan, committed.globals(), committed.tick()))
+                    .orElse(globals);
+        } catch (GlobalsLimitException exception) {
+            proposer.failRun(committed.tick() + 1, exception.getMessage());
+        }
         window = new TickWindow(committed);
         barrier = new Barrier(scope, epoch, plan, window, globals, new BarrierHost());
         jobs = new Jobs(scope, epoch);
@@ -222,7 +229,12 @@ public final class RunCoordinator {
                     placements.recordLayoutIfDue(this::getPendingShards, scope.getNanos() - lastReleaseNanos);
             archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
         }
-        if (isCommitDue && hasNewStatus && !raisesReplicaCount && !plans.isComputing() && mayAdvance()) {
+        if (isCommitDue
+                && hasNewStatus
+                && !raisesReplicaCount
+                && !proposer.hasLargeSnapshot()
+                && !plans.isComputing()
+                && mayAdvance()) {
             hasNewStatus = false;
             int copyCount = proposer.getRun().submission().getRequiredCopyCount();
             int tick = commitRule.findCommittableTick(
@@ -380,6 +392,11 @@ public final class RunCoordinator {
             if (placements.recordTick(measurement)) {
                 requestPlan(true);
             }
+        }
+
+        @Override
+        public void handleLimit(int tick, GlobalsLimitException cause) {
+            proposer.failRun(tick, cause.getMessage());
         }
 
         @Override

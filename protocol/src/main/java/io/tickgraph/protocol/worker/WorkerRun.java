@@ -130,7 +130,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 transfers,
                 checkpointWriter,
                 this::getRunner);
-        jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), snapshots, this::getRunner);
+        jobs = new JobRunner(
+                scope, run, session, services.blobs(), store.getDirectory(), snapshots, heap, this::getRunner);
         localReplays = new LocalReplays(
                 scope,
                 session,

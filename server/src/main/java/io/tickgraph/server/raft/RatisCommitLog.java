@@ -31,10 +31,8 @@ import org.slf4j.LoggerFactory;
  * non-voting coordinator, and on a voter that is rejoining or has a slow disk. All methods are thread-safe.
  */
 public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseable {
-    private static final int TARGET_BATCH_BYTES = 512 << 10;
-
-    /** The size limit of an encoded command. A larger proposal fails. */
-    public static final int MAX_COMMAND_BYTES = RatisProperties.MAX_ENTRY_BYTES - 2 * TARGET_BATCH_BYTES;
+    /** A batch may exceed this size by one command, and must still fit in an entry. */
+    private static final int TARGET_BATCH_BYTES = (RatisProperties.MAX_ENTRY_BYTES - MAX_COMMAND_BYTES) / 2;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisCommitLog.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2500);

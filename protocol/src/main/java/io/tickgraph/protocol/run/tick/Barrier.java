@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run.tick;
 
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.GlobalsLimitException;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
@@ -41,15 +42,21 @@ public final class Barrier {
 
         /** Stops the epoch. {@code shard} is -1 and {@code workerName} empty if no single one is concerned. */
         void handleMismatch(int shard, int tick, String workerName, String observation);
+
+        /** Fails the run, because the globals after {@code tick} would be too large. */
+        void handleLimit(int tick, GlobalsLimitException cause);
     }
 
     /** {@code Idle} leads to {@code InSetup} or an {@link OpenTick}, and each of those back to {@code Idle}. */
-    sealed interface State permits Idle, InSetup, OpenTick {}
+    sealed interface State permits Idle, InSetup, OpenTick, Stopped {}
 
     /** {@code next} is the completed frontier, with the globals that the next tick receives. */
     record Idle(Frontier next) implements State {}
 
     record InSetup() implements State {}
+
+    /** The open tick cannot be completed. */
+    record Stopped() implements State {}
 
     /** {@code globals} are those that the tick after the committed one receives. */
     public Barrier(
@@ -78,7 +85,7 @@ public final class Barrier {
         if (plan.needsSetup(next.globals())) {
             state = new InSetup();
             jobs.startJob(
-                    new Job.Setup(plan.selectShardGlobals(next.globals())),
+                    new Job.Setup(plan.selectShardGlobals(next.globals()), plan.estimateSetupTermBytes(next.globals())),
                     next,
                     results -> finishSetup(next, results));
             return;
@@ -212,7 +219,13 @@ public final class Barrier {
                     "the signals that the shards consumed are not those that were sent in the previous tick");
             return;
         }
-        window.addTick(open.complete(plan, environment.getNanos()));
+        try {
+            window.addTick(open.complete(plan, environment.getNanos()));
+        } catch (GlobalsLimitException exception) {
+            state = new Stopped();
+            host.handleLimit(open.tick, exception);
+            return;
+        }
         state = new Idle(window.getCompleted());
         host.handleCompletedTick(open.getMeasurement());
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.tick;
 
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -15,9 +16,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Collects one {@link Job} result for every shard, from whichever workers are the primaries at the time. */
 public final class Jobs {
+    private static final long MAX_REQUESTED_TERM_BYTES = 128L << 20;
+
     private final Environment environment;
     private final RunEpoch epoch;
     private final Map<Long, Pending> pendingById = new TreeMap<>();
@@ -31,7 +35,11 @@ public final class Jobs {
             BitSet remainingShards,
             List<Report.JobResult> results,
             Predicate<Report.JobResult> isFinalResult,
-            Consumer<List<Report.JobResult>> onDone) {}
+            Consumer<List<Report.JobResult>> onDone) {
+        boolean hasLargeTerms() {
+            return job instanceof Job.Setup setup && setup.isLarge();
+        }
+    }
 
     public Jobs(Environment environment, RunEpoch epoch) {
         this.environment = environment;
@@ -105,7 +113,8 @@ public final class Jobs {
             return;
         }
         result.shards().forEach(pending.remainingShards()::clear);
-        pending.results().add(result);
+        boolean isMerged = pending.hasLargeTerms() && !pending.results().isEmpty();
+        pending.results().add(isMerged ? mergeSetupResults(pending.results().removeLast(), result) : result);
         if (pending.remainingShards().isEmpty()) {
             cancelJob(result.jobId());
             pending.results().sort(Comparator.comparing(other -> other.shards().getFirst()));
@@ -113,18 +122,36 @@ public final class Jobs {
         }
     }
 
-    /** A worker first answers a setup round in one message. A repetition is per shard, so that no shard waits for another. */
+    private static Report.JobResult mergeSetupResults(Report.JobResult first, Report.JobResult second) {
+        return new Report.JobResult(
+                first.sender(),
+                first.jobId(),
+                Stream.concat(first.shards().stream(), second.shards().stream()).toList(),
+                SetupTerm.mergeTerms(List.of(first.values(), second.values())),
+                List.of(),
+                Stream.concat(first.termHashes().stream(), second.termHashes().stream())
+                        .toList());
+    }
+
+    /**
+     * A worker first answers a setup round in one message. A repetition is per shard, so that no shard waits for another,
+     * unless the terms are large. Those are also requested from only as many workers at a time as fit in the heap.
+     */
     private void sendRequests(long jobId, Pending pending) {
         boolean isRepetition = sendNanosById.put(jobId, environment.getNanos()) != null;
+        long requestedTermBytes = 0;
         for (Routing.Target target : routing.targets()) {
             List<Integer> shards = target.selectShards(pending.remainingShards()::get);
-            if (shards.isEmpty()) {
+            if (shards.isEmpty() || requestedTermBytes >= MAX_REQUESTED_TERM_BYTES) {
                 continue;
             }
+            boolean isCombined = pending.job() instanceof Job.StoreOutputs;
+            if (pending.job() instanceof Job.Setup setup) {
+                isCombined = !isRepetition || setup.isLarge();
+                requestedTermBytes += setup.termBytes();
+            }
             List<List<Integer>> groups =
-                    pending.job() instanceof Job.StoreOutputs || (pending.job() instanceof Job.Setup && !isRepetition)
-                            ? List.of(shards)
-                            : shards.stream().map(List::of).toList();
+                    isCombined ? List.of(shards) : shards.stream().map(List::of).toList();
             for (List<Integer> group : groups) {
                 List<Integer> ticks = group.stream()
                         .map(shard -> pending.frontier().getPosition(shard).tick())

@@ -5,7 +5,9 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunUpdateProposer {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunUpdateProposer.class);
+
+    private static final long RESERVED_BYTES = 16 << 10;
+    private static final long RESERVED_BYTES_PER_SHARD = 128;
 
     private final Environment environment;
     private final CommitLog<ClusterState, Command> commitLog;
@@ -73,10 +78,47 @@ public final class RunUpdateProposer {
     /** Returns the sequence of the update that will carry {@code change}. */
     public long addChange(RunChange change) {
         if (change instanceof RunChange.Commit commit) {
+            long sizeBytes = isLarge(commit.frontier()) ? measureCommit(commit) : 0;
+            if (sizeBytes > CommitLog.MAX_COMMAND_BYTES) {
+                failRun(
+                        commit.frontier().tick(),
+                        "its commit needs " + sizeBytes + " bytes, but the limit is " + CommitLog.MAX_COMMAND_BYTES
+                                + ". In thresholds by group, use fewer groups or a shorter window");
+                return proposedSequence + 1;
+            }
             proposedTick = commit.frontier().tick();
         }
         changes.add(change);
         return proposedSequence + 1;
+    }
+
+    /** Returns whether the next update has a snapshot's frontier, beside which that of a commit might not fit. */
+    public boolean hasLargeSnapshot() {
+        return changes.stream()
+                .anyMatch(change -> change instanceof RunChange.AddSnapshot added
+                        && isLarge(added.snapshot().frontier()));
+    }
+
+    private static boolean isLarge(Frontier frontier) {
+        return (long) frontier.globals().length * Long.BYTES > CommitLog.MAX_COMMAND_BYTES / 4;
+    }
+
+    /** Includes room for events and for the blobs of a snapshot, which has the same frontier. */
+    private long measureCommit(RunChange.Commit commit) {
+        var update = new Command.UpdateRun(run.id(), run.ownership().epoch(), proposedSequence, List.of(commit));
+        return new ClusterStateMachine().encodeCommand(update).length
+                + RESERVED_BYTES
+                + RESERVED_BYTES_PER_SHARD * commit.frontier().shards().size();
+    }
+
+    /** Fails the run for a limit that {@code tick} exceeds, which casts no doubt on any result. */
+    public void failRun(int tick, String cause) {
+        if (!hasFault) {
+            hasFault = true;
+            String reason = "Cannot complete tick " + tick + ": " + cause;
+            LOGGER.warn("runId={}: {}", run.id(), reason);
+            changes.add(new RunChange.Fail(reason));
+        }
     }
 
     public boolean isApplied(long updateSequence) {

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.BlobClaim;
@@ -10,6 +9,7 @@ import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
@@ -30,6 +30,7 @@ public final class JobRunner {
     /** A coordinator runs at most two jobs at a time, one of which may outlast several of the other kind. */
     private static final int REMEMBERED_JOB_COUNT = 8;
 
+    private static final int MAX_REMEMBERED_VALUE_COUNT = 1 << 17;
     private static final long[] NO_VALUES = {};
 
     private final TaskScope scope;
@@ -38,24 +39,16 @@ public final class JobRunner {
     private final LocalBlobs blobs;
     private final RunDirectory directory;
     private final SnapshotWriter snapshots;
+    private final SetupRunner setupRunner;
     private final IntFunction<ShardRunner> runners;
 
     /** The value is empty while the request is being served. */
     private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
 
-    /** The latest term of each shard, so that a request that is repeated for single shards computes none again. */
-    private final Map<Integer, ShardTerm> lastTerms = new HashMap<>();
-
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
 
     private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
-
-    private record ShardTerm(Key request, long[] values, int executorTick) {
-        boolean answersJob(Key key) {
-            return request.sender().equals(key.sender()) && request.jobId() == key.jobId();
-        }
-    }
 
     public JobRunner(
             TaskScope scope,
@@ -64,6 +57,7 @@ public final class JobRunner {
             LocalBlobs blobs,
             RunDirectory directory,
             SnapshotWriter snapshots,
+            SignalHeap heap,
             IntFunction<ShardRunner> runners) {
         this.scope = scope;
         this.run = run;
@@ -72,6 +66,7 @@ public final class JobRunner {
         this.directory = directory;
         this.snapshots = snapshots;
         this.runners = runners;
+        setupRunner = new SetupRunner(run.spec().replaysAll(), heap, runners);
     }
 
     public void handleRequest(Order.JobRequest request) {
@@ -103,7 +98,7 @@ public final class JobRunner {
         Consumer<long[]> sendValues = values -> sendResult(key, values, List.of());
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
-            case Job.Setup(long[] globals) -> runSetupRound(key, request, globals);
+            case Job.Setup _ -> runSetupRound(key, request);
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> () -> {
@@ -120,46 +115,15 @@ public final class JobRunner {
         }
     }
 
-    /** Sends the merged terms of the requested shards, unless one of them aborts. */
-    private void runSetupRound(Key key, Order.JobRequest request, long[] globals) {
-        var terms = new ArrayList<long[]>();
-        var termHashes = new ArrayList<Report.TermHash>();
-        for (int index = 0; index < key.shards().size(); index++) {
-            int shard = key.shards().get(index);
-            int positionTick = request.positionTicks().get(index);
-            runners.apply(shard)
-                    .<ShardTerm>runSetupRound(
-                            loaded -> {
-                                int executorTick = loaded.getPosition().tick();
-                                ShardTerm last = lastTerms.get(shard);
-                                return last != null && last.answersJob(key)
-                                        ? () -> last
-                                        : () -> new ShardTerm(key, computeVerifiedSetup(loaded, globals), executorTick);
-                            },
-                            term -> {
-                                if (term.values().length == 0) {
-                                    results.remove(key); // The request is stale.
-                                    return;
-                                }
-                                lastTerms.put(shard, term);
-                                terms.add(term.values());
-                                // An executor that has executed the tick repeats its outcome, not the original term.
-                                if (run.spec().replaysAll() && term.executorTick() == positionTick) {
-                                    termHashes.add(new Report.TermHash(shard, SetupTerm.hashTerm(term.values())));
-                                }
-                                if (terms.size() == key.shards().size()) {
-                                    sendResult(key, SetupTerm.mergeTerms(terms), List.of(), termHashes);
-                                }
-                            },
-                            () -> results.remove(key));
-        }
-    }
-
-    /** The term enters the globals. A later verification would not suffice, because the worker may crash before it. */
-    private static long[] computeVerifiedSetup(LoadedShard loaded, long[] globals) {
-        long[] term = loaded.executor.computeSetup(globals);
-        loaded.executor.verifyState();
-        return term;
+    /** Keeps only one large result at a time. */
+    private void runSetupRound(Key key, Order.JobRequest request) {
+        results.values()
+                .removeIf(result -> result.isPresent() && result.get().values().length > MAX_REMEMBERED_VALUE_COUNT);
+        setupRunner.startRound(
+                key.sender(),
+                request,
+                (term, termHashes) -> sendResult(key, term, List.of(), termHashes),
+                () -> results.remove(key));
     }
 
     /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
 public final class LoadedShard implements AutoCloseable {
     final ShardExecutor executor;
+    final ExecutorHeap heap;
 
     /** Closed at once if the executor has a copy of its own. */
     private final ResidentBlobs.Copy topology;
@@ -53,10 +54,17 @@ public final class LoadedShard implements AutoCloseable {
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
     private long rowGrowthBytes;
+    private long unsealedRowBytes;
 
     private volatile @Nullable StateCapture capture;
 
-    LoadedShard(ShardExecutor executor, ResidentBlobs.Copy topology, CheckpointFile.Header header) {
+    LoadedShard(ShardExecutor executor, ResidentBlobs.Copy topology, ExecutorHeap heap, CheckpointFile.Header header) {
+        this.heap = heap;
+        header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk)));
+        unsealedRows.forEach(heap::reserveRows);
+        unsealedRowBytes = header.outputs().stream()
+                .mapToLong(chunk -> chunk.rows().length)
+                .sum();
         this.executor = executor;
         this.topology = topology;
         if (executor instanceof IsolatedExecutor) {
@@ -68,7 +76,6 @@ public final class LoadedShard implements AutoCloseable {
         digest = header.digest();
         lastTickBytes = header.outbox().data().length;
         outboxes.put(position.tick(), new Outbox(header.outbox()));
-        header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk)));
     }
 
     public LogPosition getPosition() {
@@ -169,6 +176,7 @@ public final class LoadedShard implements AutoCloseable {
         if (report.outputBytes() > 0) {
             unsealedRows.add(executed.output());
             rowGrowthBytes += report.outputBytes();
+            unsealedRowBytes += report.outputBytes();
         }
         earlyNanos = -1;
         lastTickNanos = executed.getBusyNanos();
@@ -208,6 +216,8 @@ public final class LoadedShard implements AutoCloseable {
         outboxes.clear();
         uncommittedReports.clear();
         unsealedRows.clear();
+        unsealedRowBytes = 0;
+        heap.retainRows(0);
     }
 
     void dropObsoleteResults(int committedTick, int sealedTick) {
@@ -218,8 +228,11 @@ public final class LoadedShard implements AutoCloseable {
             uncommittedReports.pollFirstEntry();
         }
         while (!unsealedRows.isEmpty() && unsealedRows.getFirst().chunk().tick() <= sealedTick) {
-            rowGrowthBytes -= unsealedRows.removeFirst().chunk().rows().length;
+            int sizeBytes = unsealedRows.removeFirst().chunk().rows().length;
+            rowGrowthBytes -= sizeBytes;
+            unsealedRowBytes -= sizeBytes;
         }
+        heap.retainRows(unsealedRowBytes);
     }
 
     /** Returns the task that captures the present state, for a snapshot if {@code runKey} is that of snapshots. */
@@ -268,6 +281,7 @@ public final class LoadedShard implements AutoCloseable {
 
     @Override
     public void close() {
+        heap.close();
         closeCapture();
         executor.close();
         if (!(executor instanceof IsolatedExecutor)) {

@@ -38,6 +38,7 @@ final class Replay {
                 loaded.executor.verifyState();
                 return false;
             }
+            loaded.heap.reserveRows(executed.output());
             reproducedTicks.add(executed);
             heapBytes += executed.getHeapBytes();
             // Two records per slice let a standby gain on a primary with which it takes turns.

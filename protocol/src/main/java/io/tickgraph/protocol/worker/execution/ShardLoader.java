@@ -80,31 +80,34 @@ public final class ShardLoader {
     Callable<LoadedShard> createLoadTask(int shard, boolean hasCheckpoint) {
         ShardProgram model = Objects.requireNonNull(processes.findProgram(shard, use));
         return () -> {
+            var pinned = new ExecutorHeap(heap.createPinnedReservation(), model.estimateExecutorHeapBytes());
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {
+                pinned.reserveExecutor();
                 return resources.addResource(
                         hasCheckpoint
-                                ? restoreWithRetry(model, shard, topology)
-                                : createInitial(model, shard, topology));
+                                ? restoreWithRetry(model, shard, topology, pinned)
+                                : createInitial(model, shard, topology, pinned));
             } catch (IOException | RuntimeException | Error failure) {
+                pinned.close();
                 topology.close();
                 throw failure;
             }
         };
     }
 
-    private LoadedShard createInitial(ShardProgram model, int shard, ResidentBlobs.Copy topology) {
+    private LoadedShard createInitial(ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned) {
         BatchSet outbox = BatchSet.createEmpty(run.spec().getShardCount());
         var header = new CheckpointFile.Header(run.runKey(), shard, LogPosition.INITIAL, 0, outbox, List.of());
-        return new LoadedShard(model.createExecutor(shard, topology.getSegment()), topology, header);
+        return new LoadedShard(model.createExecutor(shard, topology.getSegment()), topology, pinned, header);
     }
 
     /** The first failure may have been a transient read error. */
-    private LoadedShard restoreWithRetry(ShardProgram model, int shard, ResidentBlobs.Copy topology)
-            throws IOException {
+    private LoadedShard restoreWithRetry(
+            ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return restoreExecutor(model, shard, topology);
+                return restoreExecutor(model, shard, topology, pinned);
             } catch (IOException exception) {
                 try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
                     checkpoint.verifyBlocks(run.runKey(), shard);
@@ -120,12 +123,13 @@ public final class ShardLoader {
         }
     }
 
-    private LoadedShard restoreExecutor(ShardProgram model, int shard, ResidentBlobs.Copy topology) throws IOException {
+    private LoadedShard restoreExecutor(ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned)
+            throws IOException {
         ShardExecutor executor = model.createExecutor(shard, topology.getSegment());
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
             CheckpointFile.Reader reader = checkpoint.openReader(run.runKey(), shard);
             executor.restoreState(reader.state());
-            return new LoadedShard(executor, topology, reader.header());
+            return new LoadedShard(executor, topology, pinned, reader.header());
         } catch (IOException | RuntimeException | Error failure) {
             executor.close();
             throw failure;

@@ -12,12 +12,18 @@ public final class HeapBudget {
     private static final long MIN_SHARD_LIMIT_BYTES = 1 << 20;
 
     private final long heapBytes;
+    private final PinnedHeap pinnedHeap;
     private final Map<Long, Long> usedBytesByRun = new HashMap<>();
     private final Map<Long, Long> peakSpilledBytesByRun = new HashMap<>();
     private long usedBytes;
 
     public HeapBudget(long heapBytes) {
         this.heapBytes = heapBytes;
+        pinnedHeap = new PinnedHeap(heapBytes);
+    }
+
+    PinnedHeap getPinnedHeap() {
+        return pinnedHeap;
     }
 
     /** Returns the limit of one shard's inbox or outbox, which cannot be spilled in parts. */

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.heap;
 
+import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
@@ -85,6 +86,22 @@ public final class SignalHeap {
             throw new OutOfMemoryError("A shard's signals of one tick have sizeBytes=" + sizeBytes
                     + ", above this worker's limitBytes=" + limitBytes);
         }
+    }
+
+    /** Like {@link #checkShardBytes}, for the term of a setup round, which is copied several times. Thread-safe. */
+    public void checkSetupTermBytes(long sizeBytes) {
+        long limitBytes = HeapBudget.computeMaxShardBytes(budget.getHeapBytes());
+        if (sizeBytes > limitBytes) {
+            throw new ExecutorLostException(
+                    "The samples and censuses need " + sizeBytes + " bytes per shard, but the limit on this worker is "
+                            + limitBytes + ", an eighth of its heap. Declare fewer, or raise the heap.",
+                    ExecutorLostException.Kind.LOCAL);
+        }
+    }
+
+    /** Returns an empty reservation for one executor. Thread-safe. */
+    public PinnedHeap.Reservation createPinnedReservation() {
+        return budget.getPinnedHeap().createReservation(runId);
     }
 
     /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */

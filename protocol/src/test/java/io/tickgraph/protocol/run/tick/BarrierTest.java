@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.tickgraph.engine.GlobalsLimitException;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
@@ -195,6 +196,11 @@ class BarrierTest implements Barrier.Host {
     @Override
     public void handleCompletedTick(TickMeasurement measurement) {
         completedTicks.add(measurement.tick());
+    }
+
+    @Override
+    public void handleLimit(int tick, GlobalsLimitException cause) {
+        throw cause;
     }
 
     @Override
