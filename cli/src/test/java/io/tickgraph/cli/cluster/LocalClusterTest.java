@@ -114,7 +114,10 @@ class LocalClusterTest {
             }
             IOException failure = assertThrows(IOException.class, new LocalCluster(alias)::stopClusterAndVerify);
             assertTrue(String.valueOf(failure.getMessage()).contains("still in use"), failure::toString);
-            assertThrows(InvalidInputException.class, () -> new LocalCluster(alias).startCluster(SMALL));
+            String refusal = assertThrows(
+                            InvalidInputException.class, () -> new LocalCluster(alias).startCluster(SMALL))
+                    .toString();
+            assertTrue(refusal.contains("are in use"), refusal);
             assertFalse(Files.exists(alias.resolve(ClusterFile.FILE_NAME)));
         } finally {
             cluster.stopClusterAndVerify();
