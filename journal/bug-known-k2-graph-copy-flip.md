@@ -21,7 +21,8 @@ version 4 drops it.
 Still uncovered is a flip together with a crash of the same worker before the next check. A setup term of the damaged copy can
 then remain in the globals, and a jar's run can fail on the difference.
 
-**Test** `MemoryCorruptionTest.commitsNoWrongTickAfterFlipInEdge`, which replaces a test that expected wrong ticks.
+**Test** `MemoryCorruptionTest.commitsNoWrongTickAfterFlipInEdge`, which replaces a test that expected wrong ticks,
+and `JarRecomputationTest`.
 
 **Cost** By the rate limit, about a tenth of a core per run and worker, and more above 400 MB of graph per worker. Commits trail
 by up to 400 ms more, which a window of 256 ticks turns into a limit on the rate of very short ticks.

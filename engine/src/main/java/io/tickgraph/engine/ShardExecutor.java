@@ -53,6 +53,12 @@ public interface ShardExecutor extends AutoCloseable {
      */
     StateCapture captureState(boolean includeVertexIds);
 
+    /**
+     * Returns the memory that the open capture may need for old values by the end of the next tick, if that tick writes no
+     * more values than the last one; or 0. It falls as the capture is written.
+     */
+    long estimateCaptureBytes();
+
     /** Loads a capture into a new executor. The capture may come from the parent of a forked run. */
     void restoreState(InputStream input) throws IOException;
 

@@ -88,6 +88,13 @@ final class TrackingEngine implements Engine {
     /** The ticks of shard 0 that an executor has cross-checked. */
     final BitSet crossCheckedTicks = new BitSet();
 
+    /** If positive, the estimated memory of every open capture. */
+    long captureBytes;
+
+    /** The ticks that executors of shard 0 have executed while they had an open capture, and their captures. */
+    int overlappingTickCount;
+
+    int captureCount;
     int setupTermCount;
     int programCount;
     int stoppedProgramCount;
@@ -190,11 +197,25 @@ final class TrackingEngine implements Engine {
         closers.add(open.closer());
         var lastTick = new AtomicInteger(Integer.MIN_VALUE);
         var hasDifferentState = new AtomicBoolean();
+        var isCaptureOpen = new AtomicBoolean();
         var isCrossChecking = new AtomicBoolean();
         return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
             if (shard == 0 && failureCount > 0 && methodName.equals(failingMethodName)) {
                 failureCount--;
                 throw failure;
+            }
+            if (shard == 0 && captureBytes > 0) {
+                if (result instanceof StateCapture capture) {
+                    captureCount++;
+                    isCaptureOpen.set(true);
+                    return interceptCalls(StateCapture.class, capture, (_, _, value) -> {
+                        isCaptureOpen.set(false);
+                        return value;
+                    });
+                } else if (methodName.equals("estimateCaptureBytes")) {
+                    return isCaptureOpen.get() ? captureBytes : 0L;
+                }
+                overlappingTickCount += isCaptureOpen.get() && methodName.equals("executeTick") ? 1 : 0;
             }
             if (methodName.equals("setCrossChecking")) {
                 isCrossChecking.set((boolean) arguments[0]);

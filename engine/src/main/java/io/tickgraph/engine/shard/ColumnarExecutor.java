@@ -193,6 +193,11 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     @Override
+    public long estimateCaptureBytes() {
+        return state.estimateCaptureBytes();
+    }
+
+    @Override
     public void restoreState(InputStream input) throws IOException {
         if (getLastTick() >= 0) {
             throw new IllegalStateException(

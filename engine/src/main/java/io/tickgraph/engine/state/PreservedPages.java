@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -21,6 +22,9 @@ final class PreservedPages implements AutoCloseable {
     private static final long ENTRY_BYTES = Long.BYTES + Character.BYTES;
 
     private static final int MIN_LOG_CAPACITY = 64;
+
+    /** The mean growth per write: a log has up to twice the capacity that it uses, and becomes a copy of twice its size. */
+    private static final long MAX_BYTES_PER_WRITE = 4 * ENTRY_BYTES;
 
     private final CaptureHeader header;
     private final int groupShift;
@@ -42,6 +46,11 @@ final class PreservedPages implements AutoCloseable {
     private final int[] entryCounts;
     private final boolean[] transferred;
     private long copiedBytes;
+    private long logBytes;
+
+    /** The size of the pages that are not zero and have not been transferred. */
+    private long pendingBytes;
+
     private boolean closed;
 
     PreservedPages(CaptureHeader header, List<StateColumn> columns, NativeArena columnArena) {
@@ -57,6 +66,10 @@ final class PreservedPages implements AutoCloseable {
         blocks = new long[pageCount];
         entryCounts = new int[pageCount];
         transferred = new boolean[pageCount];
+        pendingBytes = columns.stream()
+                .filter(StateColumn::isAllocated)
+                .mapToLong(column -> (long) header.vertexCount() << column.getSizeShift())
+                .sum();
     }
 
     /** Called by the executing thread before it modifies the value of {@code vertex}. */
@@ -95,6 +108,7 @@ final class PreservedPages implements AutoCloseable {
         if (zeroColumns[column.getIndex()]) {
             Arrays.fill(values, 0);
         } else {
+            pendingBytes -= getPageBytes(column, vertex);
             long address = blocks[page] == 0 ? column.getAddress(vertex) : blocks[page];
             NativeMemory.getAllUnsigned(
                     address, getSizeShift(column), header.getRowCount(vertex >>> groupShift), values);
@@ -104,6 +118,15 @@ final class PreservedPages implements AutoCloseable {
             copiedBytes -= getPageBytes(column, vertex);
         }
         transferred[page] = true;
+    }
+
+    /** Returns the memory that the pages may take after {@code writeCount} more writes. */
+    synchronized long estimateMemoryBytes(long writeCount) {
+        return closed
+                ? 0
+                : Math.min(
+                        pendingBytes,
+                        Math.max(copiedBytes, COPY_BUDGET_BYTES) + logBytes + writeCount * MAX_BYTES_PER_WRITE);
     }
 
     synchronized boolean isClosed() {
@@ -133,8 +156,8 @@ final class PreservedPages implements AutoCloseable {
             return true;
         }
         if (entryCount == 0 || (entryCount >= MIN_LOG_CAPACITY && Integer.bitCount(entryCount) == 1)) {
-            blocks[page] =
-                    arena.reallocateMemory(blocks[page], Math.max(2 * entryCount, MIN_LOG_CAPACITY) * ENTRY_BYTES);
+            blocks[page] = arena.reallocateMemory(blocks[page], getLogBytes(entryCount + 1));
+            logBytes += getLogBytes(entryCount + 1) - getLogBytes(entryCount);
         }
         long entry = blocks[page] + entryCount * ENTRY_BYTES;
         UnsafeApi.putLong(entry, column.get(vertex));
@@ -155,9 +178,17 @@ final class PreservedPages implements AutoCloseable {
             NativeMemory.putTruncated(copy + (row << sizeShift), sizeShift, UnsafeApi.getLong(entry));
         }
         arena.freeMemory(blocks[page]);
+        logBytes -= getLogBytes(entryCounts[page]);
         blocks[page] = copy;
         entryCounts[page] = 0;
         copiedBytes += pageBytes;
+    }
+
+    /** Returns the capacity of an undo log with {@code entryCount} entries. */
+    private static long getLogBytes(int entryCount) {
+        return entryCount == 0
+                ? 0
+                : Math.max(BitUtil.findNextPositivePowerOfTwo(entryCount), MIN_LOG_CAPACITY) * ENTRY_BYTES;
     }
 
     /** Returns whether the capture still has to read the page. */

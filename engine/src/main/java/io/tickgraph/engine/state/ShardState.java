@@ -35,6 +35,8 @@ public final class ShardState {
     private final UndoLog undoLog;
     private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
+    private long tickStartWriteCount;
+    private long previousTickWriteCount;
 
     public ShardState(GraphShard graph, List<Field> declaredFields, NativeArena arena) {
         this.graph = graph;
@@ -97,6 +99,9 @@ public final class ShardState {
 
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
+        long writeCount = countWrites();
+        previousTickWriteCount = writeCount - tickStartWriteCount;
+        tickStartWriteCount = writeCount;
         if (digestFieldCount < fields.length) {
             digest.add(computeDigest(digestFieldCount, fields.length));
             digestFieldCount = fields.length;
@@ -129,6 +134,21 @@ public final class ShardState {
                 columns,
                 columns.stream().mapToLong(StateColumn::sumChecksums).toArray(),
                 pages);
+    }
+
+    /** See {@link io.tickgraph.engine.ShardExecutor#estimateCaptureBytes}. */
+    public long estimateCaptureBytes() {
+        // The early updates of a tick precede its beginTick, so they count toward the previous one.
+        long writeCount = Math.max(previousTickWriteCount, countWrites() - tickStartWriteCount);
+        return preservedPages == null ? 0 : preservedPages.estimateMemoryBytes(writeCount);
+    }
+
+    private long countWrites() {
+        long writeCount = 0;
+        for (StateColumn column : columns) {
+            writeCount += column.getWriteCount();
+        }
+        return writeCount;
     }
 
     /** Makes an open capture fail instead of reading the columns. Required before the arena is closed. */

@@ -12,6 +12,9 @@ public class StateColumn extends CheckedArray {
     private @Nullable PreservedPages preservedPages;
     private boolean compact;
 
+    /** The calls for one vertex, whether or not they changed its value. */
+    private long writeCount;
+
     /** Values below this unsigned limit are written without the barrier. It is 0 while a capture is open. */
     private long writableLimit;
 
@@ -23,6 +26,7 @@ public class StateColumn extends CheckedArray {
 
     /** Stores the zero-extended {@code bits}, and returns the previous ones. */
     public final long setBits(int vertex, long bits) {
+        writeCount++;
         if (Long.compareUnsigned(bits, writableLimit) >= 0 && !prepareWrite(vertex, bits)) {
             return bits;
         }
@@ -31,6 +35,7 @@ public class StateColumn extends CheckedArray {
 
     /** Like {@link #setBits} for {@code count} ascending vertices. {@code oldBits} gets the previous values. */
     public final void setAllBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
+        writeCount += count;
         ensureFits(findUsedBits(newBits, count));
         if (!isAllocated() || count == 0) {
             Arrays.fill(oldBits, 0, count, 0);
@@ -47,6 +52,10 @@ public class StateColumn extends CheckedArray {
     /** Stores the elements at the smallest size that holds every value so far. A write may then change the address. */
     final void enableCompactStorage() {
         compact = true;
+    }
+
+    final long getWriteCount() {
+        return writeCount;
     }
 
     final int getIndex() {

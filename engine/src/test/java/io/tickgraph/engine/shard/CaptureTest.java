@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
@@ -56,6 +57,39 @@ final class CaptureTest {
                 assertEquals(concurrentTick.join().digest(), run.getExecutor(0).computeFullDigest());
                 assertEquals(expectedDigest, actualDigest);
                 assertArrayEquals(expected, actual.toByteArray());
+            }
+        }
+    }
+
+    @ParameterizedTest(name = "stride={0}")
+    @ValueSource(ints = {1, 1000})
+    void estimatesOldValuesOfNextTick(int stride) throws IOException {
+        int vertexCount = 30_000;
+        int fieldCount = 128;
+        long stateBytes = (long) vertexCount * fieldCount * Long.BYTES;
+        try (TestGraph graph = TestGraph.createStar(directory, vertexCount, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    List<Field> fields = IntStream.range(0, fieldCount)
+                            .mapToObj(index -> builder.addField("f" + index, FieldType.INT64))
+                            .toList();
+                    return vertex -> {
+                        fields.forEach(field -> vertex.setLong(field, -1L - vertex.getTick()));
+                        if (vertex.getId() % stride == 0) {
+                            vertex.stayActive();
+                        }
+                    };
+                }))) {
+            for (int tick = 0; tick < 3; tick++) {
+                run.executeNextTick();
+            }
+            ShardExecutor executor = run.getExecutor(0);
+            assertEquals(0, executor.estimateCaptureBytes());
+            try (StateCapture capture = executor.captureState(false)) {
+                long estimatedBytes = executor.estimateCaptureBytes();
+                assertEquals(stride == 1, estimatedBytes == stateBytes, "estimatedBytes=" + estimatedBytes);
+                assertTrue(estimatedBytes > 0);
+                capture.writeTo(OutputStream.nullOutputStream());
+                assertEquals(0, executor.estimateCaptureBytes());
             }
         }
     }

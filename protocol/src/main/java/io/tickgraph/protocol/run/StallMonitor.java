@@ -182,7 +182,7 @@ final class StallMonitor {
                 "The run's tick summaries have not yet left the commit log. If this lasts, free disk space on the coordinators.";
             case MACHINE ->
                 "Too few machines have a reachable worker to execute and replicate " + names
-                        + ". Start a worker on another machine.";
+                        + ". Start a worker on another machine, or drain the workers that will not return.";
         };
     }
 

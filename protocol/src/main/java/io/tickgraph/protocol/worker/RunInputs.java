@@ -9,8 +9,10 @@ import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.execution.CheckpointOutput;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
@@ -22,6 +24,7 @@ import io.tickgraph.storage.MappedFile;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +34,8 @@ import java.util.function.Consumer;
 
 /** Obtains the blobs that this worker's replicas need, loads the model, and seeds replicas from snapshots. */
 final class RunInputs {
+    /** A paced write occupies a thread while it waits, so large imports run one at a time. */
+    private static final long MAX_CONCURRENT_IMPORT_BYTES = 4L << 20;
 
     private final TaskScope scope;
     private final RunDescription run;
@@ -38,9 +43,11 @@ final class RunInputs {
     private final Engine engine;
     private final LocalBlobs blobs;
     private final ReplicaStore store;
+    private final TransferScheduler transfers;
     private final Runnable onChange;
     private final long backoffNanos;
     private final BitSet importingShards = new BitSet();
+    private long importingBytes;
     private Set<BlobRef> required = Set.of();
     private List<ShardProgram> programs = List.of();
     private boolean isLoadingProgram;
@@ -54,6 +61,7 @@ final class RunInputs {
             Engine engine,
             LocalBlobs blobs,
             ReplicaStore store,
+            TransferScheduler transfers,
             Runnable onChange) {
         this.scope = scope;
         this.run = run;
@@ -61,6 +69,7 @@ final class RunInputs {
         this.engine = engine;
         this.blobs = blobs;
         this.store = store;
+        this.transfers = transfers;
         this.onChange = onChange;
         backoffNanos = scope.getSettings().worker().failureBackoffNanos();
         scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
@@ -94,6 +103,7 @@ final class RunInputs {
     /** Starts whatever the current placement needs and the stored blobs permit. */
     void acquireInputs() {
         var needed = new LinkedHashSet<BlobRef>();
+        var snapshots = new ArrayList<BlobRef>();
         if (!coordinator.getPlacement().memberShards.isEmpty()) {
             run.spec().modelJar().ifPresent(needed::add);
             loadProgram();
@@ -106,6 +116,7 @@ final class RunInputs {
                         && store.getReplica(shard).getLastPosition().tick()
                                 < placement.committed().tick()) {
                     needed.add(placement.snapshot().get());
+                    snapshots.add(placement.snapshot().get());
                     importSnapshot(shard, placement.snapshot().get(), placement.committed());
                 }
             }
@@ -120,6 +131,7 @@ final class RunInputs {
             required = needed;
             blobs.requireBlobs(RunFiles.getDirectory(run.getId()), needed, scope.guardCallback(onChange));
             coordinator.getPlacement().memberShards.forEach(this::paceTopologyFetch);
+            snapshots.forEach(snapshot -> blobs.paceFetch(snapshot, () -> TransferPriority.URGENT));
         }
     }
 
@@ -146,7 +158,12 @@ final class RunInputs {
         if (jar.isEmpty()) {
             configureProgram(new byte[0]);
         } else {
-            readBlob(jar.get(), InputStream::readAllBytes, this::configureProgram, _ -> isLoadingProgram = false);
+            readBlob(
+                    jar.get(),
+                    Environment.Lane.DISK,
+                    InputStream::readAllBytes,
+                    this::configureProgram,
+                    _ -> isLoadingProgram = false);
         }
     }
 
@@ -189,27 +206,36 @@ final class RunInputs {
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {
         Replica replica = store.getReplica(shard);
         if (importingShards.get(shard)
+                || importingBytes >= MAX_CONCURRENT_IMPORT_BYTES
                 || !replica.hasStableCheckpoint(replica.getCheckpoint())
                 || !blobs.containsBlob(blob)) {
             return;
         }
         importingShards.set(shard);
+        importingBytes += blob.sizeBytes();
         TemporaryFile file = store.getDirectory().createTemporaryFile();
         readBlob(
                 blob,
+                // The long imports of many forks must not take all threads from the short disk tasks.
+                blob.sizeBytes() < MAX_CONCURRENT_IMPORT_BYTES ? Environment.Lane.DISK : Environment.Lane.BACKGROUND,
                 input -> {
                     CheckpointFile.Reader reader =
                             CheckpointFile.openReader(input, CheckpointFile.SNAPSHOT_RUN_KEY, shard);
 
                     CheckpointFile.writeCheckpoint(
-                            file, reader.header().withRunKey(run.runKey()), reader.state()::transferTo);
+                            new CheckpointOutput(scope, transfers, file),
+                            reader.header().withRunKey(run.runKey()),
+                            reader.state()::transferTo);
                     return CheckpointFile.sealFile(file.getFile());
                 },
                 layout -> {
                     importingShards.clear(shard);
                     store.installCheckpoint(shard, file, position, layout);
+                    importingBytes -= blob.sizeBytes();
+                    acquireInputs();
                 },
                 failure -> {
+                    importingBytes -= blob.sizeBytes();
                     store.getDirectory().recordWriteError(failure);
                     file.discardFile();
                     scope.schedule(backoffNanos, () -> importingShards.clear(shard));
@@ -221,13 +247,17 @@ final class RunInputs {
     }
 
     private <T> void readBlob(
-            BlobRef blob, BlobReader<T> reader, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+            BlobRef blob,
+            Environment.Lane lane,
+            BlobReader<T> reader,
+            Consumer<T> onSuccess,
+            Consumer<Throwable> onFailure) {
         // The file may have been damaged since it was stored.
         blobs.invalidateVerification(blob);
         scope.<MappedFile>startOperation(
                 (success, failure) -> blobs.mapBlob(blob, success, failure),
                 mapping -> scope.submit(
-                        Environment.Lane.DISK,
+                        lane,
                         () -> {
                             try (mapping) {
                                 return reader.read(DiskStreams.openInput(mapping));

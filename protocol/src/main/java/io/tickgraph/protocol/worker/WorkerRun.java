@@ -76,7 +76,8 @@ final class WorkerRun implements ReplicaStore.Listener {
         allowsFaultInjection = settings.allowsFaultInjection();
         runners = new ShardRunner[run.spec().getShardCount()];
         store = new ReplicaStore(scope, session, recovery, this);
-        inputs = new RunInputs(scope, run, session, services.engine(), services.blobs(), store, this::advanceAll);
+        inputs = new RunInputs(
+                scope, run, session, services.engine(), services.blobs(), store, transfers, this::advanceAll);
         inputs.reusePrograms(generation.programs());
         var topologies = new Topologies(
                 scope,

@@ -96,6 +96,11 @@ final class RemoteExecutor implements IsolatedExecutor {
     }
 
     @Override
+    public long estimateCaptureBytes() {
+        return session.requestNumber(prepareRequest(new Request.EstimateCaptureBytes()));
+    }
+
+    @Override
     public void restoreState(InputStream input) throws IOException {
         session.executeRequest(prepareRequest(new Request.RestoreState()), input, OutputStream.nullOutputStream());
     }

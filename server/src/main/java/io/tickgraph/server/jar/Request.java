@@ -45,6 +45,8 @@ sealed interface Request {
 
     record CaptureState(boolean includeVertexIds) implements ExecutorCall {}
 
+    record EstimateCaptureBytes() implements ExecutorCall {}
+
     record CloseCapture() implements ExecutorCall {}
 
     record RestoreState() implements ExecutorCall {}

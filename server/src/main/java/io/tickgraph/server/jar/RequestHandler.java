@@ -164,6 +164,9 @@ final class RequestHandler {
                 case Request.ComputeFullDigest() -> {
                     return new Reply.Numbers(executor.computeFullDigest());
                 }
+                case Request.EstimateCaptureBytes() -> {
+                    return new Reply.Numbers(executor.estimateCaptureBytes());
+                }
                 case Request.PrepareNextTick() -> executor.prepareNextTick();
                 case Request.VerifyState() -> executor.verifyState();
                 case Request.CaptureState(boolean includeVertexIds) ->

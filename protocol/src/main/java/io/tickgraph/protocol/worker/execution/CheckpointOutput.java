@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Writes a checkpoint or a snapshot no faster than the budget allows. Used by one task. */
-final class CheckpointOutput extends FilterOutputStream {
+public final class CheckpointOutput extends FilterOutputStream {
     private final TaskScope scope;
     private final TransferScheduler transfers;
     private volatile boolean isCancelled;
 
-    CheckpointOutput(TaskScope scope, TransferScheduler transfers, OutputStream target) {
+    public CheckpointOutput(TaskScope scope, TransferScheduler transfers, OutputStream target) {
         super(target);
         this.scope = scope;
         this.transfers = transfers;

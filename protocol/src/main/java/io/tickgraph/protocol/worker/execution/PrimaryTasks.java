@@ -80,6 +80,10 @@ final class PrimaryTasks {
         return loaded.getPosition().tick() >= verificationDeadlineTick;
     }
 
+    boolean hasVerificationDeadline() {
+        return verificationDeadlineTick != NO_DEADLINE;
+    }
+
     void startNextTask(LoadedShard loaded) {
         TickSource.ReadyTick ready = store.getLog().isCongested()
                 ? null
@@ -90,7 +94,7 @@ final class PrimaryTasks {
             executeTick(loaded, ready);
         } else if (hasNextTick && loaded.needsPreparation()) {
             runEarlyWork(loaded);
-        } else if (verificationDeadlineTick != NO_DEADLINE) {
+        } else if (hasVerificationDeadline()) {
             verifyState(loaded);
         }
     }

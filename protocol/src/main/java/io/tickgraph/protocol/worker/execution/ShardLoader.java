@@ -23,9 +23,9 @@ public final class ShardLoader {
     final RunDescription run;
     final Topologies topologies;
     final SignalHeap heap;
+    final MemoryBudget memory;
     final MemoryBudget.Use use;
     private final RunDirectory directory;
-    private final MemoryBudget memory;
     private final OpenResources resources;
     private final ProcessAssignment processes;
 

@@ -43,6 +43,7 @@ public final class ShardRunner {
     private final ExecutorSlot slot;
     private final ShardFaults faults;
     private final PrimaryTasks primaryTasks;
+    private final CaptureThrottle captureThrottle;
     private final ArrayDeque<Operation> operations = new ArrayDeque<>();
     private long loadStartNanos;
 
@@ -80,6 +81,7 @@ public final class ShardRunner {
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(
                 coordinator, store, loader.topologies, shard, run.spec().replaysAll(), slot::delayNextLoad);
+        captureThrottle = new CaptureThrottle(environment, loader, slot, faults, shard, this::startNextTask);
         primaryTasks =
                 new PrimaryTasks(environment, store, loader, ticks, verifications, graphVerifier, slot, faults, shard);
     }
@@ -197,11 +199,13 @@ public final class ShardRunner {
                 loaded -> loaded.createCaptureTask(shard, runKey, failure -> {
                     failure.ifPresent(this::handleWriteFailure);
                     loaded.closeCapture();
+                    captureThrottle.setCaptureOpen(false);
                     isCapturing = false;
                     slot.removeUser();
                 }),
                 capture -> {
                     slot.addUser();
+                    captureThrottle.setCaptureOpen(true);
                     onSuccess.accept(capture);
                 },
                 () -> {
@@ -277,6 +281,12 @@ public final class ShardRunner {
         } else if (slot.isThrottled()) {
             if (loaded.hasUnverifiedRecords()) {
                 primaryTasks.flushRecords(loaded); // Lets the log free the records.
+            }
+        } else if ((isBehindLog || isPrimary()) && captureThrottle.delaysTick(loaded)) {
+            if (loaded.needsStateVerification() && primaryTasks.hasVerificationDeadline()) {
+                primaryTasks.verifyState(loaded);
+            } else {
+                captureThrottle.checkMemory(loaded);
             }
         } else if (isBehindLog) {
             replayLog(loaded);

@@ -1,0 +1,21 @@
+# The old values of a checkpoint exceeded a worker's memory
+
+**Found by** the independent test of sharing, by a model.
+
+**Symptom** A worker with `--memory 800M` and one shard of 573 MB reached 1,319 MiB while it wrote a checkpoint. In an earlier
+measurement the kernel had killed a worker at 7.9 GB.
+
+**Cause** A capture keeps the old value of everything that ticks change before it is written, and no budget covered that memory.
+
+**Fix** Before each tick of a heavy shard with an open capture, `CaptureThrottle` asks the executor what the capture may need
+after that tick, judging by the last tick's number of writes. If that exceeds the capture's share of the free memory, which is at
+least 64 MiB, the tick waits while the write frees pages. The same case then peaked at 954 MiB.
+
+Blocking in the write barrier would be exact, but would hold a compute thread that other runs need. Cancelling the capture would
+let the log fill the disk. The estimate can be too low for one tick that writes far more than the one before, or for one slice of
+a replay.
+
+**Test** `CheckpointResourcesTest.executesTicksDuringCaptureOnlyIfOldValuesFit` and `CaptureTest.estimatesOldValuesOfNextTick`.
+
+**Cost** On a worker with little free memory, the run slows down during each checkpoint. A model that rewrites its whole state in
+every tick stops until most of the checkpoint is written.

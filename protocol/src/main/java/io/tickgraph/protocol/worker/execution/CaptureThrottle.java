@@ -1,0 +1,78 @@
+package io.tickgraph.protocol.worker.execution;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+
+/**
+ * Delays the ticks of a heavy shard while the old values of its open capture would exceed their share of the worker's
+ * memory. Writing the capture frees them. Cancelling it instead would let the log fill the disk.
+ */
+final class CaptureThrottle {
+    private static final long RETRY_INTERVAL_NANOS = 20 * MILLISECOND_NANOS;
+    private static final int NO_TICK = Integer.MIN_VALUE;
+
+    private final Environment environment;
+    private final ShardLoader loader;
+    private final ExecutorSlot slot;
+    private final ShardFaults faults;
+    private final int shard;
+    private final Runnable onRetry;
+    private boolean isCaptureOpen;
+    private boolean isWaiting;
+
+    /** The tick after which the next one was found to fit. */
+    private int admittedTick = NO_TICK;
+
+    CaptureThrottle(
+            Environment environment,
+            ShardLoader loader,
+            ExecutorSlot slot,
+            ShardFaults faults,
+            int shard,
+            Runnable onRetry) {
+        this.environment = environment;
+        this.loader = loader;
+        this.slot = slot;
+        this.faults = faults;
+        this.shard = shard;
+        this.onRetry = onRetry;
+    }
+
+    void setCaptureOpen(boolean isOpen) {
+        if (loader.run.spec().isHeavy(shard)) {
+            isCaptureOpen = isOpen;
+            admittedTick = NO_TICK;
+            loader.memory.addHeavyCaptures(loader.run.getId(), isOpen ? 1 : -1);
+        }
+    }
+
+    /** Returns whether {@code loaded} must not work on its next tick yet. */
+    boolean delaysTick(LoadedShard loaded) {
+        return isCaptureOpen
+                && admittedTick != loaded.getPosition().tick()
+                && loader.run.spec().stateBytes()[shard] > loader.memory.getCaptureLimitBytes();
+    }
+
+    /** Asks the idle executor whether its next tick fits, unless it did not a moment ago. */
+    void checkMemory(LoadedShard loaded) {
+        if (isWaiting) {
+            return;
+        }
+        slot.runTask(
+                Environment.Lane.COMPUTE,
+                loaded.executor::estimateCaptureBytes,
+                sizeBytes -> {
+                    if (sizeBytes <= loader.memory.getCaptureLimitBytes()) {
+                        admittedTick = loaded.getPosition().tick();
+                    } else {
+                        isWaiting = true;
+                        environment.schedule(RETRY_INTERVAL_NANOS, () -> {
+                            isWaiting = false;
+                            onRetry.run();
+                        });
+                    }
+                },
+                failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
+    }
+}

@@ -1,0 +1,50 @@
+package io.tickgraph.protocol.state;
+
+import static io.tickgraph.protocol.state.StateFixture.createCommit;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A recomputation of a run that replays all ticks. */
+class JarRecomputationTest {
+    private static final int FIRST_WRONG_TICK = 3;
+
+    /** Entries of version 3 keep their effect, which is another attempt. */
+    @ParameterizedTest(name = "entryVersion={0}")
+    @CsvSource({"3, false", "4, true"})
+    void marksDifferenceOfRecomputationThatFailsItsOwnAudit(int entryVersion, boolean expectsMark) {
+        var fixture = new StateFixture(entryVersion);
+        var spec = new RunSpec(
+                "graph",
+                "{}",
+                Optional.empty(),
+                new byte[0],
+                10,
+                List.of(),
+                false,
+                new long[1],
+                new long[1],
+                Optional.empty(),
+                0,
+                true,
+                new byte[0]);
+        long targetId = fixture.state.nextRunId();
+        fixture.applyCommand(new Command.SubmitRun("target", 0, spec, 3, Optional.empty()));
+        fixture.updateRun(fixture.startRun(targetId), createCommit(0, 8));
+
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 5));
+        fixture.updateRun(
+                fixture.startRun(
+                        fixture.state.getRecomputations(targetId).getFirst().id()),
+                createCommit(0, 5, tick -> tick < FIRST_WRONG_TICK ? tick : -1),
+                new RunChange.ReportFault(FIRST_WRONG_TICK, "A replay produced another result"));
+
+        assertEquals(
+                expectsMark ? OptionalInt.of(FIRST_WRONG_TICK) : OptionalInt.empty(),
+                fixture.getRun(targetId).lifecycle().firstSuspectTick());
+    }
+}
