@@ -11,7 +11,10 @@ import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -24,9 +27,13 @@ class QueueSimulationTest {
     private static final int MACHINE_COUNT = 4;
     private static final int RUN_COUNT = 8;
     private static final int MAX_ACTIVE_RUN_COUNT = 3;
+    private static final List<Integer> SIX_SHARD_VARIANTS = List.of(5, 12, 19, 26);
 
     /** With slow workers, seed 3 executes three groups of runs in turn, each 390 ticks of about 0.6 s. */
     private static final long SLOW_RUNS_TIMEOUT_NANOS = 1000 * SECOND_NANOS;
+
+    /** Distinguishes a stalled queue from slow runs. */
+    private static final long MAX_COMMIT_GAP_NANOS = 20 * SECOND_NANOS;
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
@@ -60,7 +67,20 @@ class QueueSimulationTest {
             assertTrue(ensemble.cluster.world.queue.getNanos() - startNanos < 5 * SECOND_NANOS);
             assertEquals(
                     RunState.QUEUED, getRun(ensemble.getState(), 3).lifecycle().getState());
+            var lastCommit = new Object() {
+                long tickSum;
+                long nanos;
+            };
             ensemble.runUntil("the end of all runs", SLOW_RUNS_TIMEOUT_NANOS, state -> {
+                long nowNanos = ensemble.cluster.world.queue.getNanos();
+                long tickSum = state.runs().stream()
+                        .mapToLong(RunRecord::getCommittedTick)
+                        .sum();
+                if (tickSum != lastCommit.tickSum) {
+                    lastCommit.tickSum = tickSum;
+                    lastCommit.nanos = nowNanos;
+                }
+                assertTrue(nowNanos - lastCommit.nanos < MAX_COMMIT_GAP_NANOS, "No run has committed a tick");
                 assertTrue(state.runs().stream()
                                 .filter(run -> run.lifecycle().isActive())
                                 .count()
@@ -107,6 +127,57 @@ class QueueSimulationTest {
         }
     }
 
+    /** Once faults stop, every run that fits the idle cluster finishes, whatever else was submitted. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateUnplaceableSeeds")
+    void completesEveryFittingRunBesideUnplaceableRuns(int seed) {
+        Workload workload = Workload.getVariant(SIX_SHARD_VARIANTS.get(seed % SIX_SHARD_VARIANTS.size()));
+        long machineBytes = workload.spec.getRequiredMemoryBytes();
+        try (var ensemble = new EnsembleSimulation(seed, workload, MACHINE_COUNT, machineBytes)) {
+            World world = ensemble.cluster.world;
+            var unplaceableIds = new HashSet<Long>();
+            for (Priority priority : List.of(Priority.HIGH, drawPriority(world))) {
+                unplaceableIds.add(
+                        submitRun(ensemble.cluster, createUnplaceableSpec(workload.spec, machineBytes), priority));
+            }
+            for (int index = 0; index < MAX_ACTIVE_RUN_COUNT; index++) {
+                world.queue.schedule(world.drawNanos(10, 3000), () -> submitRun(ensemble, drawPriority(world)));
+            }
+            ensemble.injectFaults(4 * SECOND_NANOS);
+            ensemble.runUntil(
+                    "the end of the runs that fit",
+                    state -> state.runs().stream()
+                            .allMatch(run -> unplaceableIds.contains(run.id())
+                                    || run.lifecycle().phase() == RunState.COMPLETED));
+            unplaceableIds.forEach(
+                    id -> assertEquals(-1, getRun(ensemble.getState(), id).getCommittedTick()));
+        }
+    }
+
+    /** The sums that admission compares fit, but five shards need more than half of a machine each, and there are four. */
+    private static RunSpec createUnplaceableSpec(RunSpec spec, long machineBytes) {
+        var memoryBytes = new long[spec.getShardCount()];
+        Arrays.setAll(memoryBytes, shard -> shard <= MACHINE_COUNT ? machineBytes * 11 / 20 : 1);
+        return new RunSpec(
+                spec.graphId(),
+                spec.scenarioJson(),
+                spec.modelJar(),
+                spec.globalPlan(),
+                spec.finalTick(),
+                spec.snapshotTicks(),
+                false,
+                spec.stateBytes(),
+                memoryBytes,
+                spec.origin(),
+                spec.tickLogBytes(),
+                false,
+                spec.resultSchema());
+    }
+
+    static IntStream generateUnplaceableSeeds() {
+        return IntStream.range(0, Integer.getInteger("unplaceableSeedCount", 3));
+    }
+
     static IntStream generateSeeds() {
         return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 24));
     }
@@ -121,11 +192,15 @@ class QueueSimulationTest {
     }
 
     private static long submitRun(SimulatedCluster cluster, Priority priority) {
+        return submitRun(cluster, cluster.workload.spec, priority);
+    }
+
+    private static long submitRun(SimulatedCluster cluster, RunSpec spec, Priority priority) {
         long runId = cluster.commitLog.getState().nextRunId();
         cluster.commitLog.applyDirectly(new Command.SubmitRun(
                 "queue-" + runId,
                 0,
-                cluster.workload.spec,
+                spec,
                 MACHINE_COUNT,
                 Optional.empty(),
                 new RunLabels("", "owner-" + runId % 3, priority)));

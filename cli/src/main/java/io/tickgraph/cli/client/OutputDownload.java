@@ -27,6 +27,9 @@ final class OutputDownload {
     private static final int PREFETCHED_BATCH_COUNT = 2;
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
 
+    /** Storing the last rows of an ended run usually takes less. */
+    private static final Duration SEALING_NOTICE_DELAY = Duration.ofSeconds(10);
+
     private final ClusterClient client;
     private final long runId;
     private final OutputTables tables;
@@ -66,11 +69,14 @@ final class OutputDownload {
      */
     int appendOutputs(int lastTick, Precondition precondition, Consumer<String> waitListener) throws IOException {
         var backoff = new Backoff(MAX_POLL_INTERVAL);
+        long startNanos = System.nanoTime();
         Set<String> reportedReasons = new HashSet<>();
         while (true) {
             OutputStatus outputs = client.getOutputs(runId);
             String reason = outputs.reason();
-            if (outputs.ready()) {
+            // The last rows of an ended run may wait for disk space, which must not withhold the earlier ones.
+            boolean isSealing = !outputs.ready() && reason.isEmpty();
+            if (outputs.ready() || (isSealing && !requiresTicks(outputs.outputTick() + 1, lastTick))) {
                 int lastOutputTick = Math.min(lastTick, outputs.outputTick());
                 List<Archive.OutputPart> parts = selectParts(outputs.parts(), lastOutputTick);
                 try {
@@ -82,12 +88,20 @@ final class OutputDownload {
                 } catch (MissingBlobException exception) {
                     reason = String.valueOf(exception.getMessage());
                 }
+            } else if (isSealing && System.nanoTime() - startNanos > SEALING_NOTICE_DELAY.toNanos()) {
+                reason = "The output rows after tick " + outputs.outputTick() + " are not stored yet."
+                        + " If the workers' disks are full, free space, or request only the ticks up to that one";
             }
             if (!reason.isEmpty() && reportedReasons.add(reason)) {
                 waitListener.accept(reason);
             }
             backoff.sleepBeforeRetry();
         }
+    }
+
+    private boolean requiresTicks(int firstTick, int lastTick) {
+        return firstTick <= lastTick
+                && !tables.listRequiredTables(firstTick, lastTick).isEmpty();
     }
 
     private List<Archive.OutputPart> selectParts(List<Archive.OutputPart> parts, int lastTick) {

@@ -10,13 +10,20 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ResultSchema;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
 import io.tickgraph.server.config.ClusterFile;
@@ -40,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests failover and retries against scripted coordinators. */
@@ -49,6 +57,17 @@ class ClusterClientTest {
             "{\"run_id\": 7, \"state\": \"RUNNING\", \"committed_tick\": 12, \"later_key\": 1}";
 
     private static final String READY_JSON = "{\"ready\": true, \"reason\": \"\"}";
+
+    private static final String EPIDEMIC_TOML = """
+            ticks = 12
+            [model]
+            name = "epidemic"
+            states = ["S", "I"]
+            transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.1 }]
+            seeds = [{ tick = 0, state = "I", fraction = 0.5 }]
+            [model.outputs]
+            transitions = true
+            """;
 
     private final List<HttpServer> servers = new ArrayList<>();
 
@@ -241,6 +260,31 @@ class ClusterClientTest {
     @ValueSource(strings = {"http://coordinator.invalid:7400", "coordinator.invalid:7400", "https://", "not a url"})
     void refusesInvalidOrUnencryptedUrlAtConstruction(String url) {
         assertThrows(InvalidInputException.class, () -> new ClusterClient(createClusterFile(url)));
+    }
+
+    /** The ended run has committed tick 12, and its rows after tick 5 are stored only by the third request. */
+    @ParameterizedTest
+    @CsvSource({"5, 1", "6, 3"})
+    void waitsOnlyForTheOutputRowsOfSelectedTicks(
+            int lastSelectedTick, int expectedRequestCount, @TempDir Path directory) throws IOException {
+        var requestCount = new AtomicInteger();
+        String url = startServer(exchange -> {
+            boolean isReady = requestCount.incrementAndGet() >= 3;
+            var status = new OutputStatus(isReady, "", isReady ? 12 : 5, List.of());
+            sendResponse(exchange, 200, ApiJson.MAPPER.writeValueAsString(status));
+        });
+        GraphManifest manifest = new GraphGenerator(
+                        new GeneratorSpec(GeneratorSpec.VERSION, Profile.UNIFORM, 12, 4, 0.2, 1, 1, false, 0, false, 1))
+                .writeGraph(directory.resolve("graph"));
+        ResultSchema schema = ModelLoader.loadModel(Scenario.parseToml(EPIDEMIC_TOML), manifest, new byte[0]);
+        var selection = new ResultSelection("transitions", List.of(OutputFormat.CSV), 0, lastSelectedTick);
+        try (var client = new ClusterClient(createClusterFile(url));
+                var tables = new OutputTables(directory, List.of(schema), selection, IdDictionary.EMPTY, 12)) {
+            int lastTick = new OutputDownload(client, 7, tables, _ -> schema, directory, TransferListener.NONE)
+                    .appendOutputs(12, (_, _) -> {}, _ -> {});
+            assertTrue(lastTick >= lastSelectedTick, "lastTick=" + lastTick);
+        }
+        assertEquals(expectedRequestCount, requestCount.get());
     }
 
     private String startServer(HttpHandler handler) throws IOException {

@@ -80,13 +80,17 @@ public final class AdmissionPlanner {
             RunTimers timers,
             PoolSelector poolSelector,
             long epochMillis) {
+        timers.history.recordWorkers(usableWorkers);
         return new AdmissionPlanner(
                         state, new Preemption(new ClusterCapacity(usableWorkers), timers, epochMillis), poolSelector)
                 .createPlan();
     }
 
     private Plan createPlan() {
-        List<RunRecord> queue = QueueOrder.sortWaitingRuns(state, capacity);
+        // A run whose stall has timed out comes last. It would otherwise take the resources that it was pre-empted for.
+        List<RunRecord> queue = QueueOrder.sortWaitingRuns(state, capacity).stream()
+                .sorted(Comparator.comparing(timers.history::hasTimedOut))
+                .toList();
         var entries = new HashMap<Long, QueueEntry>();
         int position = 1;
         for (RunRecord run : queue) {

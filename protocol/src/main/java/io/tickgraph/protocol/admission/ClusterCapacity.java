@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** The usable machines, and what a run needs of them regardless of other runs. Immutable. */
@@ -150,6 +151,30 @@ final class ClusterCapacity {
                                 !hasExecutorCapacity(spec, machines.stream().mapToLong(Machine::memoryBytes))))
                 .map(cause -> "The cluster can never hold this run with its present workers: " + cause
                         + ". Add workers or cancel the run.");
+    }
+
+    /** Returns whether placement would find the disk for the replicas of {@code run} if no other run had files. */
+    boolean canStoreWhenIdle(RunRecord run) {
+        return canStoreReplicas(run, Machine::getDiskCapacityBytes);
+    }
+
+    /** The same, beside the present files of other runs. */
+    boolean canStoreNow(RunRecord run) {
+        return canStoreReplicas(run, machine -> machine.freeDiskBytes() + machine.getDiskBytes(run));
+    }
+
+    /** Placement gives each shard all its replicas in turn, so fewer copies suffice only if they are on as many machines. */
+    private boolean canStoreReplicas(RunRecord run, ToLongFunction<Machine> availableBytes) {
+        long copyBytes =
+                Arrays.stream(DiskEstimate.estimateReplicaBytes(run.getSpec())).sum();
+        long[] usableBytes = machines.stream()
+                .mapToLong(machine -> Math.min(copyBytes, availableBytes.applyAsLong(machine)))
+                .toArray();
+        return Arrays.stream(usableBytes).sum() >= copyBytes * getCopyCount(run)
+                || Arrays.stream(usableBytes)
+                                .filter(bytes -> bytes == copyBytes)
+                                .count()
+                        >= run.submission().getRequiredCopyCount();
     }
 
     /** Returns false if machines with {@code freeMemoryBytes} cannot hold all executors, however they are placed. */

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.admission;
 
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Estimates the peak disk of one copy of a run's checkpoints, logs and snapshots. journal/admission.md derives the constants. */
@@ -24,7 +25,27 @@ public final class DiskEstimate {
     /** A checkpoint, and a share of the next. */
     private static final double CHECKPOINT_COUNT = 1.25;
 
+    private static final long MIN_REPLICA_LOG_BYTES = 1 << 20;
+
     private DiskEstimate() {}
+
+    /**
+     * Returns the free disk that placement demands for a replica of each shard, beside its topology. With one further checkpoint
+     * of the largest shard, the sum is within {@link #estimateCopyBytes}, except that each log gets at least 1 MiB.
+     */
+    public static long[] estimateReplicaBytes(RunSpec spec) {
+        double stateBytes = (double) Math.max(1, spec.sumStateBytes());
+        double logBytes = stateBytes
+                - (double) Arrays.stream(spec.stateBytes()).max().orElse(0)
+                + Math.min(estimateDueBytes(spec), estimateTotalLogBytes(spec));
+        return IntStream.range(0, spec.getShardCount())
+                .mapToLong(shard -> (long) (CHECKPOINT_COUNT * (double) spec.stateBytes()[shard])
+                        + Math.clamp(
+                                (long) (logBytes * (double) spec.stateBytes()[shard] / stateBytes),
+                                MIN_REPLICA_LOG_BYTES,
+                                spec.getLogLimitBytes(shard)))
+                .toArray();
+    }
 
     /** Excludes the graph, output tables and automatic snapshots. */
     public static long estimateCopyBytes(RunSpec spec, int machineCount) {
@@ -39,19 +60,28 @@ public final class DiskEstimate {
     }
 
     private static double estimateLogBytes(RunSpec spec, int machineCount) {
-        double limitBytes = IntStream.range(0, spec.getShardCount())
-                .mapToDouble(spec::getLogLimitBytes)
-                .sum();
-        if (spec.tickLogBytes() == 0) {
-            return limitBytes;
-        }
         double tickBytes = (double) spec.tickLogBytes();
-        double dueBytes = Math.min(limitBytes, TIMED_LOG_TICK_COUNT * tickBytes);
         double workersPerCopy = Math.max(1, (double) machineCount / Submission.FULL_REPLICA_COUNT);
         double segmentBytes = Math.min(SEGMENT_BYTES * workersPerCopy, MAX_SEGMENT_TICK_COUNT * tickBytes);
         double backlogBytes =
                 (BACKLOG_TICK_COUNT + BACKLOG_TICK_COUNT_PER_SHARD * spec.getShardCount() / machineCount) * tickBytes;
-        double totalBytes = ((double) spec.finalTick() - spec.getForkTick()) * tickBytes;
-        return Math.min(totalBytes, Math.max(dueBytes, Math.max(segmentBytes, backlogBytes)));
+        return Math.min(
+                estimateTotalLogBytes(spec), Math.max(estimateDueBytes(spec), Math.max(segmentBytes, backlogBytes)));
+    }
+
+    /** Returns the size of all shards' logs when their checkpoints become due. */
+    private static double estimateDueBytes(RunSpec spec) {
+        double limitBytes = IntStream.range(0, spec.getShardCount())
+                .mapToDouble(spec::getLogLimitBytes)
+                .sum();
+        return spec.tickLogBytes() == 0
+                ? limitBytes
+                : Math.min(limitBytes, TIMED_LOG_TICK_COUNT * (double) spec.tickLogBytes());
+    }
+
+    private static double estimateTotalLogBytes(RunSpec spec) {
+        return spec.tickLogBytes() == 0
+                ? Double.POSITIVE_INFINITY
+                : ((double) spec.finalTick() - spec.getForkTick()) * (double) spec.tickLogBytes();
     }
 }

@@ -35,6 +35,7 @@ public final class OvercommitResolver {
     public OvercommitResolver(ClusterState state, List<WorkerView> usableWorkers, RunTimers timers, long epochMillis) {
         this.state = state;
         this.timers = timers;
+        timers.history.recordWorkers(usableWorkers);
         capacity = new ClusterCapacity(usableWorkers);
         preemption = new Preemption(capacity, timers, epochMillis);
         // In order of precedence. A recomputation precedes its target.
@@ -96,27 +97,29 @@ public final class OvercommitResolver {
                         .or(this::resolveDiskExcess);
     }
 
+    /** Helps the first stalled run for which a victim remains. */
     private Optional<Command> resolveMemoryStall() {
-        List<RunRecord> stalledRuns = listStalledRuns(Stall.Resource.MEMORY);
-        if (stalledRuns.isEmpty()
-                || capacity.describeExcess(stalledRuns.getFirst()).isPresent()) {
-            return Optional.empty();
-        }
-        RunRecord first = stalledRuns.getFirst();
+        return listStalledRuns(Stall.Resource.MEMORY).stream()
+                .filter(stalled -> capacity.describeExcess(stalled).isEmpty())
+                .flatMap(stalled -> suspendForMemory(stalled).stream())
+                .findFirst();
+    }
+
+    private Optional<Command> suspendForMemory(RunRecord stalled) {
         return activeRuns.reversed().stream()
-                .filter(run -> run.id() != first.id())
+                .filter(run -> run.id() != stalled.id() && timers.history.mayBenefit(stalled, run))
                 .filter(run -> isStalled(run, Stall.Resource.MEMORY)
                         // Its remaining executors are idle, and may have the memory that its own recovery lacks.
                         || (isStalled(run, Stall.Resource.REPLICA) && hasRecovery(run))
                         || (!run.lifecycle().phase().isTerminal()
-                                && (run.lifecycle().isPausedByUser() || Preemption.hasPrecedence(state, first, run))))
+                                && (run.lifecycle().isPausedByUser() || Preemption.hasPrecedence(state, stalled, run))))
                 .findFirst()
                 .map(run -> {
-                    timers.delayResumption(run);
+                    timers.recordSuspension(stalled, run);
                     return preemption.createSuspension(
                             run,
                             Lifecycle.Suspension.EXECUTORS,
-                            "Run " + state.getUserRun(first).id() + " lacks memory");
+                            "Run " + state.getUserRun(stalled).id() + " lacks memory");
                 });
     }
 
@@ -135,11 +138,18 @@ public final class OvercommitResolver {
                             && !Collections.disjoint(
                                     run.activity().workerNames(),
                                     other.activity().workerNames()))
+                    .filter(other -> !isStalled(other, Stall.Resource.DISK) || capacity.canStoreWhenIdle(other))
                     .toList();
+            Optional<RunRecord> beneficiary = neighbours.stream()
+                    .filter(other -> isStalled(other, Stall.Resource.DISK)
+                            && Preemption.comparePriorities(state, run, other) <= 0
+                            && timers.history.mayBenefit(other, run))
+                    .findFirst();
             if (!timers.isEvictionPending()
                     && Preemption.isCheapToRecompute(run)
                     && capacity.measureDiskBytes(run) > MIN_EXCESS_BYTES
-                    && neighbours.stream().anyMatch(other -> isStalled(other, Stall.Resource.DISK))) {
+                    && beneficiary.isPresent()) {
+                timers.recordSuspension(beneficiary.get(), run);
                 return Optional.of(suspendForDisk(run, Lifecycle.Suspension.REPLICAS));
             }
             boolean endangersNeighbours = computeExcessBytes(run) > MIN_EXCESS_BYTES

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 /** Finds the active runs whose suspension lets a waiting run start. */
 record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) {
     /** A run keeps its reservation through a shorter stall, such as a restart of its workers. */
-    private static final long STALL_TIMEOUT_NANOS = 60 * SECOND_NANOS;
+    static final long STALL_TIMEOUT_NANOS = 60 * SECOND_NANOS;
 
     /** The same, if the remaining workers cannot hold the run. */
     private static final long OVERSIZED_STALL_TIMEOUT_NANOS = 10 * SECOND_NANOS;
@@ -32,6 +32,41 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
 
     /** Returns a minimal list of suspensions after which {@code run} fits, or an empty list if there is none. */
     List<Command> findSuspensions(ClusterState state, RunRecord run) {
+        List<Command> suspensions = findSuspensionsForReservation(state, run);
+        return suspensions.isEmpty() ? findSuspensionsForIdleCluster(state, run) : suspensions;
+    }
+
+    /**
+     * An idle cluster starts a run whatever its reservation. This returns the suspensions that make the cluster idle, if no
+     * active run is executing, or if {@code run} can start in no other way.
+     */
+    private List<Command> findSuspensionsForIdleCluster(ClusterState state, RunRecord run) {
+        List<RunRecord> activeRuns = state.getLiveRuns().stream()
+                .filter(other -> other.lifecycle().isActive())
+                .toList();
+        if (timers.history.hasTimedOut(run)
+                || !activeRuns.stream().allMatch(other -> mayPreempt(state, run, other))
+                || !capacity.canStoreNow(run)) {
+            return List.of();
+        }
+        List<Command> suspensions = activeRuns.stream()
+                .map(other -> createSuspension(other, Lifecycle.Suspension.EXECUTORS, formatReason(state, run)))
+                .toList();
+        List<Command> discards = state.getLiveRuns().stream()
+                .filter(other -> other.id() != run.id())
+                .map(other -> createSuspension(other, Lifecycle.Suspension.REPLICAS, ""))
+                .toList();
+        return activeRuns.stream().noneMatch(other -> other.lifecycle().getState() == RunState.RUNNING)
+                        || !fitsAfter(state, run, discards)
+                ? suspensions
+                : List.of();
+    }
+
+    private static String formatReason(ClusterState state, RunRecord run) {
+        return "Pre-empted for run " + state.getUserRun(run).id();
+    }
+
+    private List<Command> findSuspensionsForReservation(ClusterState state, RunRecord run) {
         List<RunRecord> candidates = state.getLiveRuns().stream()
                 .filter(other -> mayPreempt(state, run, other))
                 .sorted(Comparator.<RunRecord, Boolean>comparing(
@@ -40,7 +75,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                                 other -> state.getLabels(other).priority().getRank())
                         .thenComparingLong(other -> -other.id()))
                 .toList();
-        String reason = "Pre-empted for run " + state.getUserRun(run).id();
+        String reason = formatReason(state, run);
         var suspensions = new TreeMap<Long, Command>();
         for (RunRecord other : candidates) {
             Lifecycle.Suspension level = mayDiscardReplicas(state, run, other)
@@ -72,11 +107,11 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                         && state.getUserRun(other).id() != state.getUserRun(run).id())
                 .filter(other -> other.lifecycle().phase().isTerminal()
                         ? other.lifecycle().isActive()
-                        : other.submission().admission().overtakenRunId() == run.id() && !isCheapToRecompute(other))
+                        : wasOvertaken(run, other) && !isCheapToRecompute(other))
                 .<Command>map(other -> new Command.DeleteRun(other.id()))
                 .toList();
         ClusterState laterState = STATE_MACHINE.apply(state, new Command.Batch(deletions));
-        return !deletions.isEmpty() && fitsAfter(laterState, run, findSuspensions(laterState, run));
+        return !deletions.isEmpty() && fitsAfter(laterState, run, findSuspensionsForReservation(laterState, run));
     }
 
     Command createSuspension(RunRecord run, Lifecycle.Suspension level, String reason) {
@@ -101,10 +136,25 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
 
     /** Returns whether {@code run} has a higher priority than {@code other}, or the same one and was overtaken by it. */
     static boolean hasPrecedence(ClusterState state, RunRecord run, RunRecord other) {
-        int rankDifference = state.getLabels(run).priority().getRank()
+        int rankDifference = comparePriorities(state, run, other);
+        return rankDifference > 0 || (rankDifference == 0 && wasOvertaken(run, other));
+    }
+
+    static int comparePriorities(ClusterState state, RunRecord run, RunRecord other) {
+        return state.getLabels(run).priority().getRank()
                 - state.getLabels(other).priority().getRank();
-        return rankDifference > 0
-                || (rankDifference == 0 && other.submission().admission().overtakenRunId() == run.id());
+    }
+
+    /** A backfilled run records only the first run that it overtook. It has also overtaken the older runs that wait. */
+    private static boolean wasOvertaken(RunRecord run, RunRecord other) {
+        long overtakenRunId = other.submission().admission().overtakenRunId();
+        return overtakenRunId == run.id()
+                || (overtakenRunId != 0 && run.id() < other.id() && QueueOrder.isWaiting(run));
+    }
+
+    /** A run whose stall has timed out would only stall again with the resources of {@code other}. */
+    private boolean mayUsePrecedence(ClusterState state, RunRecord run, RunRecord other) {
+        return hasPrecedence(state, run, other) && !timers.history.hasTimedOut(run);
     }
 
     private void setSuspension(
@@ -129,7 +179,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         }
         boolean isRecoveryOfOther = run.submission().hasGoal(Submission.Goal.RECOVERY)
                 && state.findTarget(run).orElseThrow().id() == other.id();
-        return hasPrecedence(state, run, other)
+        return mayUsePrecedence(state, run, other)
                 || other.lifecycle().isPausedByUser()
                 || timers.isStalledFor(other, isRecoveryOfOther ? 0 : STALL_TIMEOUT_NANOS)
                 || isOversized(other)
@@ -140,7 +190,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         boolean hasFilledDisks = timers.isStalledFor(other, STALL_TIMEOUT_NANOS)
                 && capacity.measureDiskBytes(other) > capacity.getDiskDemand(other) * capacity.getCopyCount(other);
         return isCheapToRecompute(other)
-                && (hasPrecedence(state, run, other)
+                && ((mayUsePrecedence(state, run, other) && capacity.canStoreWhenIdle(run))
                         || other.getCommittedTick() < 0
                         || hasFilledDisks
                         || yieldsExcessDisk(run, other));

@@ -210,7 +210,20 @@ final class Reservations {
 
     private boolean hasDisk(RunRecord run, int[] machineIndexes) {
         int copyCount = Math.min(capacity.getCopyCount(run), freeDiskBytes.length);
-        return sumUsableDiskBytes(run, machineIndexes) >= getDiskDemand(run) * copyCount;
+        long copyBytes = getDiskDemand(run);
+        if (sumUsableDiskBytes(run, machineIndexes) >= copyBytes * copyCount) {
+            return true;
+        }
+        // If no run's end would make room for all copies, those that a commit requires suffice, as they do for
+        // placement.
+        long idleBytes = capacity.machines.stream()
+                .mapToLong(machine -> Math.min(copyBytes, machine.getDiskCapacityBytes()))
+                .sum();
+        return idleBytes < copyBytes * copyCount
+                && Arrays.stream(machineIndexes)
+                                .filter(index -> sumUsableDiskBytes(run, new int[] {index}) == copyBytes)
+                                .count()
+                        >= run.submission().getRequiredCopyCount();
     }
 
     /** A machine holds at most one copy of each shard. */

@@ -23,6 +23,8 @@ public final class RunTimers {
     /** The time in which the blobs of dropped snapshots are usually deleted, and the heartbeats show that. */
     private static final long EVICTION_DELAY_NANOS = 10 * SECOND_NANOS;
 
+    final StallHistory history = new StallHistory();
+
     private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
     private final Map<Long, Long> snapshotDeadlinesByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
@@ -35,7 +37,11 @@ public final class RunTimers {
                 .filter(run -> run.lifecycle().stall().isPresent())
                 .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
         suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
+        history.removeObsoleteEntries(state);
         for (RunRecord run : state.runs()) {
+            if (isStalledFor(run, Preemption.STALL_TIMEOUT_NANOS)) {
+                history.recordTimeout(state, run);
+            }
             if (run.lifecycle().isLive()) {
                 snapshotDeadlinesByRun.merge(run.id(), nowNanos + REFERENCE_SCAN_NANOS, Math::max);
             }
@@ -65,6 +71,13 @@ public final class RunTimers {
 
     void delayResumption(RunRecord run) {
         suspensionNanosByRun.put(run.id(), nowNanos);
+    }
+
+    /** Also extends the delay of the earlier victims that still wait, because {@code beneficiary} may need the resources of all. */
+    void recordSuspension(RunRecord beneficiary, RunRecord victim) {
+        history.recordVictim(beneficiary, victim)
+                .forEach(id -> suspensionNanosByRun.computeIfPresent(id, (_, _) -> nowNanos));
+        delayResumption(victim);
     }
 
     boolean isResumptionDelayed(RunRecord run) {

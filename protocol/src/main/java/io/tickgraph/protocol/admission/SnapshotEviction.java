@@ -99,6 +99,7 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
         return run.archive()
                 .findSnapshot(run.getSpec().finalTick())
                 .filter(snapshot -> snapshot.sumSizeBytes() >= minSizeBytes
+                        && !run.getSpec().snapshotTicks().contains(snapshot.getTick())
                         && !timers.retainsSnapshots(run)
                         && state.isSettled(run)
                         && Preemption.isCheapToRecompute(run))

@@ -13,6 +13,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
@@ -41,6 +42,7 @@ class AdmissionTest {
     private final RunTimers timers = new RunTimers();
     private final Map<Long, Long> diskBytesByRun = new TreeMap<>();
     private int scenarioVersion = ScenarioHistory.CURRENT_VERSION;
+    private List<Integer> snapshotTicks = List.of();
     private long otherDiskBytes;
     private long nowNanos;
 
@@ -515,6 +517,149 @@ class AdmissionTest {
         assertActiveRuns(2);
     }
 
+    @Test
+    void keepsFinalSnapshotThatTheScenarioRequests() {
+        snapshotTicks = List.of(10);
+        finishRun(300, new RunChange.Retire());
+        long runId = submitRun(1);
+        scheduleRuns();
+        diskBytesByRun.put(runId, 400 * MIB);
+        resolveOvercommitAfter(20);
+        assertEquals(1, countSnapshots());
+    }
+
+    /** A state of 900 MiB passes admission, but its replica exceeds the disk. */
+    @ParameterizedTest
+    @CsvSource({"HIGH, 100", "NORMAL, 900"})
+    void keepsReplicasBesideAStalledRunThatIsLowerOrCannotFit(Priority priority, long stalledStateMib) {
+        long runId = submitRun("", priority, 1, 0);
+        long stalledId = submitRun("", Priority.NORMAL, 1, stalledStateMib);
+        scheduleRuns();
+        assertActiveRuns(runId, stalledId);
+        diskBytesByRun.put(runId, 50 * MIB);
+        stallRun(stalledId, Stall.Resource.DISK);
+        IntStream.range(0, 3).forEach(_ -> resolveOvercommitAfter(6));
+        assertEquals(Lifecycle.Suspension.NONE, getSuspension(runId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MEMORY, 0", "DISK, 50"})
+    void suspendsARunOnlyOnceForAStallThatPersists(Stall.Resource resource, long usedDiskMib) {
+        long stalledId = submitRun("", Priority.HIGH, 1, 0);
+        long runId = submitRun(1);
+        scheduleRuns();
+        diskBytesByRun.put(runId, usedDiskMib * MIB);
+        stallRun(stalledId, resource);
+        runSchedulerFor(50);
+        assertEquals(1, countPreemptions(runId));
+        assertActiveRuns(stalledId, runId);
+
+        fixture.updateRun(stalledId, StateFixture.createCommit(0, 3));
+        runSchedulerFor(2);
+        assertEquals(2, countPreemptions(runId), "A stall at a later tick may have another cause");
+    }
+
+    @Test
+    void suspendsNothingForARunThatStalledOnAnIdleCluster() {
+        long stalledId = submitRun("", Priority.HIGH, 1, 0);
+        scheduleRuns();
+        stallRun(stalledId, Stall.Resource.MEMORY);
+        runSchedulerFor(62);
+        long runId = submitRun(1);
+        runSchedulerFor(30);
+        assertEquals(0, countPreemptions(runId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MEMORY", "DISK", "INPUT", "MACHINE"})
+    void runsThatAlwaysStallDoNotStarveALowerPriority(Stall.Resource resource) {
+        List<Long> stallingIds = List.of(submitRun("", Priority.HIGH, 60, 0), submitRun("", Priority.HIGH, 60, 0));
+        long runId = submitRun(60);
+        for (int second = 0; second < 300; second++) {
+            runSchedulerFor(1);
+            stallingIds.stream()
+                    .filter(id -> fixture.getRun(id).lifecycle().isActive())
+                    .forEach(id -> stallRun(id, resource));
+        }
+        assertActiveRuns(runId);
+        assertEquals(0, countPreemptions(runId));
+    }
+
+    @Test
+    void helpsTheSecondStalledRunIfTheFirstCannotBeHelped() {
+        long firstId = submitRun("", Priority.HIGH, 1, 0);
+        scheduleRuns();
+        stallRun(firstId, Stall.Resource.MEMORY);
+        runSchedulerFor(62);
+        long secondId = submitRun(1);
+        scheduleRuns();
+        stallRun(secondId, Stall.Resource.MEMORY);
+        runSchedulerFor(8);
+        assertActiveRuns(secondId);
+    }
+
+    @Test
+    void backfilledRunYieldsToEveryRunThatItOvertook() {
+        submitRun(50);
+        submitRun(50);
+        long largeId = submitRun(70);
+        submitRun(30);
+        scheduleRuns();
+        assertActiveRuns(1, 4);
+        fixture.applyCommand(new Command.DeleteRun(1));
+        scheduleRuns();
+        assertActiveRuns(2, 4);
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertActiveRuns(largeId);
+    }
+
+    /** The paused run's files must stay. They leave room for the other run's replica, but not for its reservation. */
+    @Test
+    void pausedRunYieldsToARunThatOnlyAnIdleClusterAdmits() {
+        long pausedId = submitRun("", Priority.NORMAL, 1, 300);
+        scheduleRuns();
+        fixture.updateRun(pausedId, StateFixture.createCommit(0, 3));
+        diskBytesByRun.put(pausedId, 500 * MIB);
+        fixture.applyCommand(new Command.SetPaused(pausedId, true));
+        long runId = submitRun("", Priority.NORMAL, 1, 200);
+        scheduleRuns();
+        assertActiveRuns(runId);
+        assertEquals(Lifecycle.Suspension.EXECUTORS, getSuspension(pausedId));
+    }
+
+    @Test
+    void admitsTwoCopiesIfTheThirdDiskCouldNeverHoldOne() {
+        submitRun(1);
+        scheduleRuns();
+        RunSpec spec = createSpec(1, 100);
+        fixture.applyCommand(new Command.SubmitRun("replicated", 0, spec, 3, Optional.empty()));
+        List<WorkerView> workers = LongStream.of(2000, 1999, 110)
+                .mapToObj(diskMib -> new WorkerView(
+                        new NodeIdentity("worker-" + diskMib, "machine-" + diskMib, "address", 1),
+                        true,
+                        new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, MIB, diskMib * MIB, 1, 0, List.of())))
+                .toList();
+        AdmissionPlanner.planAdmissions(fixture.state, workers, timers, (_, _) -> List.of("worker-2000"), 0)
+                .commandsByRun()
+                .values()
+                .forEach(fixture::applyCommand);
+        assertActiveRuns(1, 2);
+    }
+
+    private void runSchedulerFor(int durationSeconds) {
+        for (int second = 0; second < durationSeconds; second++) {
+            resolveOvercommitAfter(1);
+            scheduleRuns();
+        }
+    }
+
+    private long countPreemptions(long runId) {
+        return fixture.getRun(runId).activity().events().stream()
+                .filter(event -> event.type() == RunEvent.Type.PREEMPTION)
+                .count();
+    }
+
     /** Completes a run whose final snapshot has {@code sizeMib}, and retires it with {@code retirement}. */
     private long finishRun(long sizeMib, RunChange retirement) {
         long runId = submitRun("", Priority.NORMAL, 1, sizeMib);
@@ -538,13 +683,24 @@ class AdmissionTest {
 
     private long submitRun(String owner, Priority priority, long memoryMib, long stateMib) {
         long runId = fixture.state.nextRunId();
-        var spec = new RunSpec(
+        fixture.applyCommand(new Command.SubmitRun(
+                "request-" + runId,
+                0,
+                createSpec(memoryMib, stateMib),
+                1,
+                Optional.empty(),
+                new RunLabels("", owner, priority)));
+        return runId;
+    }
+
+    private RunSpec createSpec(long memoryMib, long stateMib) {
+        return new RunSpec(
                 "graph",
                 "{\"ancestors\":[{\"format_version\":0}],\"format_version\":" + scenarioVersion + "}",
                 Optional.empty(),
                 new byte[0],
                 10,
-                List.of(),
+                snapshotTicks,
                 false,
                 new long[] {stateMib * MIB},
                 new long[] {memoryMib * MIB},
@@ -552,9 +708,6 @@ class AdmissionTest {
                 stateMib * MIB / 20,
                 false,
                 new byte[0]);
-        fixture.applyCommand(new Command.SubmitRun(
-                "request-" + runId, 0, spec, 1, Optional.empty(), new RunLabels("", owner, priority)));
-        return runId;
     }
 
     private List<WorkerView> listWorkers() {

@@ -209,8 +209,9 @@ final class SubmissionRoutes {
                 .mapToLong(RunRecord::estimateSizeBytes)
                 .sum();
         if (ownerBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION - state.estimateSizeBytes()) {
-            throw new ConflictResponse("The unfinished runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
-                    + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some");
+            throw new ConflictResponse("The runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
+                    + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some."
+                    + " An ended run whose record exceeds 8 MiB stays in the commit log until it is deleted");
         }
     }
 

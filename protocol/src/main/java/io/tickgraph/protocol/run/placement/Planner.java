@@ -134,7 +134,8 @@ public final class Planner {
         shortages.forEach((shard, resource) -> shardsByResource
                 .computeIfAbsent(resource, _ -> new ArrayList<>())
                 .add(shard));
-        return new Plan(occupancy.toPlacement(), shardsByResource, isOperational, isUnderReplicated, migratedShards);
+        Placement placement = RepackingRule.repackExecutors(view, occupancy.toPlacement(), shortages);
+        return new Plan(placement, shardsByResource, isOperational, isUnderReplicated, migratedShards);
     }
 
     private static void evacuateAvoidedWorkers(ClusterView view, Occupancy occupancy) {

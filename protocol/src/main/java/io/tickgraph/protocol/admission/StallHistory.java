@@ -1,0 +1,104 @@
+package io.tickgraph.protocol.admission;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Records what has failed to end a run's stall, so that the scheduler does not repeat it. Estimates cannot
+ * predict every stall. A run's entry lasts until it commits, a competitor ends, or the workers change. Soft state.
+ */
+final class StallHistory {
+    private final Map<Long, Entry> entriesByRun = new HashMap<>();
+    private Set<NodeIdentity> workers = Set.of();
+
+    private static final class Entry {
+        final int committedTick;
+        final Set<Long> victimIds = new HashSet<>();
+
+        /** The other runs that have held the resource ever since the stall timed out. Absent before the timeout. */
+        Optional<Set<Long>> competitorIds = Optional.empty();
+
+        Entry(int committedTick) {
+            this.committedTick = committedTick;
+        }
+    }
+
+    void recordWorkers(List<WorkerView> usableWorkers) {
+        Set<NodeIdentity> identities =
+                usableWorkers.stream().map(WorkerView::identity).collect(Collectors.toSet());
+        if (!identities.equals(workers)) {
+            workers = identities;
+            entriesByRun.clear();
+        }
+    }
+
+    void removeObsoleteEntries(ClusterState state) {
+        entriesByRun.entrySet().removeIf(pair -> !isCurrent(state, pair.getKey(), pair.getValue()));
+    }
+
+    /** Records that the stall of {@code run} has outlasted the time for which it keeps its reservation. */
+    void recordTimeout(ClusterState state, RunRecord run) {
+        Stall.Resource resource = run.lifecycle().stall().orElseThrow().resource();
+        if (resource == Stall.Resource.REPLICA || resource == Stall.Resource.COMMIT_LOG) {
+            return; // The cluster ends these stalls by itself, and the run must then have its priority.
+        }
+        Set<Long> holderIds = state.getLiveRuns().stream()
+                .filter(other -> other.id() != run.id()
+                        && (resource != Stall.Resource.DISK
+                                ? other.lifecycle().isActive()
+                                : other.lifecycle().suspension() != Lifecycle.Suspension.REPLICAS))
+                .map(RunRecord::id)
+                .collect(Collectors.toCollection(HashSet::new));
+        Entry entry = getOrCreateEntry(run);
+        entry.competitorIds.ifPresent(holderIds::retainAll);
+        entry.competitorIds = Optional.of(holderIds);
+    }
+
+    /** Returns all runs that have been suspended for {@code beneficiary}. */
+    Set<Long> recordVictim(RunRecord beneficiary, RunRecord victim) {
+        Set<Long> victimIds = getOrCreateEntry(beneficiary).victimIds;
+        victimIds.add(victim.id());
+        return Set.copyOf(victimIds);
+    }
+
+    boolean hasTimedOut(RunRecord run) {
+        return findEntry(run).flatMap(entry -> entry.competitorIds).isPresent();
+    }
+
+    /** Returns false if {@code victim} was already suspended for {@code beneficiary}, or if that stalled without competitors. */
+    boolean mayBenefit(RunRecord beneficiary, RunRecord victim) {
+        return findEntry(beneficiary)
+                .filter(entry -> entry.victimIds.contains(victim.id())
+                        || entry.competitorIds.filter(Set::isEmpty).isPresent())
+                .isEmpty();
+    }
+
+    private Optional<Entry> findEntry(RunRecord run) {
+        return Optional.ofNullable(entriesByRun.get(run.id()));
+    }
+
+    private Entry getOrCreateEntry(RunRecord run) {
+        return entriesByRun.computeIfAbsent(run.id(), _ -> new Entry(run.getCommittedTick()));
+    }
+
+    private static boolean isCurrent(ClusterState state, long runId, Entry entry) {
+        return state.findRun(runId)
+                        .filter(run -> run.lifecycle().isLive() && run.getCommittedTick() == entry.committedTick)
+                        .isPresent()
+                && entry.competitorIds.orElse(Set.of()).stream()
+                        .allMatch(id -> state.findRun(id)
+                                .filter(other -> other.lifecycle().isLive())
+                                .isPresent());
+    }
+}
