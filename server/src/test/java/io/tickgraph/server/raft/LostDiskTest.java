@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -144,8 +145,7 @@ class LostDiskTest {
             cluster.start("B", "C", "D");
             cluster.waitForLeader();
 
-            AssertionError failure = assertThrows(AssertionError.class, () -> cluster.assertAllValuesPresent("B"));
-            assertTrue(String.valueOf(failure.getMessage()).startsWith("state of B"), failure.getMessage());
+            expectFailure(AssertionError.class, "state of B", () -> cluster.assertAllValuesPresent("B"));
         }
     }
 
