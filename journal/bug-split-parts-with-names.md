@@ -7,10 +7,10 @@
 
 **Cause.** Each part's header was detected without the first part, and the option applied to all parts.
 
-**Fix.** With `--header`, a later part has a header only if it repeats the names or clearly is one, and the error advises that
-option. Reading an undecided line as data by default was rejected: a part with another header, `from_user,to_user`, would silently
-add two people.
+**Fix.** For a table in parts, `--no-header` makes undecided lines data and keeps a header with recognized names, and the error
+says so. Reading an undecided line as data by default was rejected: a part with another header would silently add two people. The
+first fix gave that meaning to `--header`, and [had that very fault](bug-later-part-header-imported-as-edge.md).
 
 **Test.** `PartsImportTest.readsSplitFileWithNamesAsIds`.
 
-**Cost.** None.
+**Cost.** Split text ids below unrecognized names need `--source-column` and `--target-column` with those names.

@@ -6,8 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.testing.GraphRows;
+import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphSchema;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +63,25 @@ class EpidemicLimitsTest extends ModelTestBase {
                 runModel(5, certain).getSeries("I"),
                 runModel(5, certain, "infectivity={distribution='gamma', mean=1, shape=0.06}")
                         .getSeries("I"));
+    }
+
+    @Test
+    void roundsUpLowerTailOfInfectivityAttribute() throws IOException {
+        var rows = new GraphRows();
+        rows.addVertex(0, 0, Double.doubleToLongBits(1e-12));
+        rows.addVertex(1, 0, Double.doubleToLongBits(2));
+        rows.addEdge(0, 1);
+        Path path = getGraphPath(1);
+        rows.writeGraph(path, new GraphSchema(false, List.of(Attribute.ofFloat("shedding")), List.of()), 1);
+        try (Graph pair = Graph.open(path)) {
+            String infectivity = "infectivity={attribute='shedding'}";
+            String seeds = "seeds=[{state='I', ids=[0]}]";
+            ModelRun run = ModelRun.runModel(pair, 1, MODEL, infectivity, seeds, "transmissions.0.probability=1");
+            assertArrayEquals(new long[] {1, 2}, run.getSeries("I"));
+            assertThrows(
+                    RuntimeException.class,
+                    () -> ModelRun.runModel(pair, 1, MODEL, infectivity, seeds, "weight_scale=1e9"));
+        }
     }
 
     @Test

@@ -51,6 +51,8 @@ class ForkRulesTest extends ModelTestBase {
             CAMPAIGN | interventions.0.count=10 | this vaccination has started
             interventions=[{type='vaccination', efficacy=0.5}] | interventions.0.count=10 | this vaccination has started
             interventions=[{type='closure'}, {type='vaccination', efficacy=1, count=9}] | interventions=[{type='vaccination', efficacy=1, count=9}] | move it from index 1
+            interventions=[{type='closure'}, {type='vaccination', efficacy=1, count=9, end=20}] | interventions=[{type='vaccination', efficacy=1, count=9, end=30}] | could be the started vaccination of index 1
+            interventions=[{type='vaccination', from='S', to='V', doses_per_day=5}] | interventions.0.from='V'; interventions.0.to='R' | cannot change its 'to'
             immunity=[{source='a', protection=1}]; interventions=[{type='vaccination', vaccine='a'}] | immunity.0.source=['a', 'b']; interventions.0.vaccine='b' | cannot change its 'vaccine'
             seeds.1={state='I', tick=8, ids=[1]} | seeds.1.tick=18 | cannot move or replace the parent's seed of tick 8
             seeds.1={state='I', tick=8, every=7, ids=[1]} | seeds.1.tick=18 | cannot move or replace the parent's seed of tick 8
@@ -88,6 +90,15 @@ class ForkRulesTest extends ModelTestBase {
         assertEquals(
                 runOnBothEngines(loadFork(otherParentOverrides, otherForkOverrides)).ticks,
                 runOnBothEngines(loadFork(parentOverrides, forkOverrides)).ticks);
+    }
+
+    @Test
+    void sendsPeopleToNewTargetOfOneOfTwoParallelTransitions() throws IOException {
+        String parent = "transitions.2=RECOVERY; transitions.1={from='I', to='R', probability=0.5,"
+                + " dwell={distribution='fixed', ticks=15}}; transmissions.0.probability=0";
+        OutputRecorder expected = runOnBothEngines(loadFork(parent + "; transitions.1.to='D'", ""));
+        assertNotEquals(0, expected.ticks.getLast().counts().get("D"));
+        assertEquals(expected.ticks, runOnBothEngines(loadFork(parent, "transitions.1.to='D'")).ticks);
     }
 
     @Test

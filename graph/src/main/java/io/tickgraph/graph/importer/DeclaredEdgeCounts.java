@@ -25,9 +25,9 @@ final class DeclaredEdgeCounts {
         rowCounts = parts.stream().map(_ -> new LongAdder()).toList();
     }
 
-    /** Thread-safe. */
-    void countRow(int partIndex) {
-        rowCounts.get(partIndex).increment();
+    /** Returns the counter to which the caller adds the rows of {@code part}. */
+    LongAdder getRowCount(Table part) {
+        return rowCounts.get(parts.indexOf(part));
     }
 
     /**

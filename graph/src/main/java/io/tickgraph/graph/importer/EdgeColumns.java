@@ -42,11 +42,13 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         }
         Deque<Integer> unused = new EdgeColumns(source, target, weight, layer)
                 .findUnusedColumns(table).stream()
-                        .sorted(Comparator.comparing(
-                                column -> !table.isIndexColumn(column) || hasRowNumbers(table, column)))
+                        .sorted(Comparator.comparing(column -> !table.isIndexColumn(column)))
                         .collect(Collectors.toCollection(ArrayDeque::new));
         unused.removeIf(isEnclosing::test);
         int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
+        if (unresolvedCount > 0) {
+            table.checkIndexIsStored();
+        }
         if (unused.size() > unresolvedCount) {
             unused.removeIf(column -> column >= table.getStoredColumnCount() || hasRowNumbers(table, column));
         }

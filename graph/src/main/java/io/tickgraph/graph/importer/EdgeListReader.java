@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /** Reads the formats with one edge per row: CSV and other delimited text, Parquet, SNAP, KONECT and Graphalytics. */
@@ -27,18 +28,20 @@ final class EdgeListReader {
         KonectHeader konectHeader = KonectHeader.readCommonHeader(files, context.options());
         konectHeader.checkOptions(files.getFirst(), context);
         ImportFormat format = konectHeader == KonectHeader.ABSENT ? detectedFormat : ImportFormat.SNAP;
-        List<Table> tables = openTables(files, format, context);
+        List<Table> parts = openTables(files, format, context);
+        List<Table> tables =
+                parts.stream().filter(part -> part.getColumnCount() > 0).toList();
         checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor an edge.", files.getFirst());
 
         if (context.options().directed == null) {
-            tables.forEach(EdgeListReader::checkNotCalledDirected);
+            parts.forEach(EdgeListReader::checkNotCalledDirected);
         }
         if (format == ImportFormat.CSV && context.options().hasHeader == null) {
             TableOpener.checkNoPandasHeader(
                     tables.getFirst(),
                     "Set --header or --skip-lines 1 if it is the header, and otherwise --no-header.");
         }
-        var declaredCounts = new DeclaredEdgeCounts(tables, konectHeader);
+        var declaredCounts = new DeclaredEdgeCounts(parts, konectHeader);
         List<EdgeColumns> columnsByPart = resolvePartColumns(tables, format, konectHeader, context);
         var collector = new EdgeCollector(
                 context,
@@ -55,6 +58,7 @@ final class EdgeListReader {
                     IdColumn.of(table, columns.target(), "the target id").withPrefix(isBipartite ? "right:" : "");
             ColumnType weightType = columns.weight() < 0 ? ColumnType.OTHER : table.getValueType(columns.weight());
             int typeColumn = context.options().directed == null ? findTypeColumn(table) : -1;
+            LongAdder rowCount = declaredCounts.getRowCount(table);
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> {
                 if (typeColumn >= 0 && row.getField(typeColumn).equalsIgnoreCase("directed")) {
@@ -63,7 +67,7 @@ final class EdgeListReader {
                             "the edge type",
                             "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
                 }
-                declaredCounts.countRow(part);
+                rowCount.increment();
                 collector.addEdge(
                         sink,
                         row,
@@ -94,9 +98,11 @@ final class EdgeListReader {
                 table.getFile());
     }
 
+    /** Returns a table for each file, which has no columns if it has no rows. */
     private static List<Table> openTables(List<Path> files, ImportFormat format, ImportContext context)
             throws IOException {
         ImportOptions options = context.options();
+        List<Table> parts = new ArrayList<>();
         List<Table> tables = new ArrayList<>();
         Predicate<List<String>> isKnownHeader = names -> (ColumnRole.SOURCE.occursIn(names, options.sourceColumn)
                         && ColumnRole.TARGET.occursIn(names, options.targetColumn))
@@ -104,11 +110,9 @@ final class EdgeListReader {
                         && !names.isEmpty()
                         && sortNames(names).equals(sortNames(listStoredNames(tables.getFirst()))));
         for (Path file : files) {
-            boolean continuesHeader = !tables.isEmpty()
-                    && listStoredNames(tables.getFirst()).stream().anyMatch(name -> !name.isEmpty());
             Table table = new TableOpener(context)
-                    .openEdgeTable(
-                            file, format, continuesHeader ? Content.CONTINUED_EDGES : Content.EDGES, isKnownHeader);
+                    .openEdgeTable(file, format, files.size() > 1 ? Content.EDGE_PART : Content.EDGES, isKnownHeader);
+            parts.add(table);
             checkSkippedLines(tables, table, options);
             if (table.getColumnCount() > 0) {
                 tables.add(table);
@@ -116,7 +120,7 @@ final class EdgeListReader {
                 context.notes().add(InputFiles.getFileName(file) + " is empty.");
             }
         }
-        return tables;
+        return parts;
     }
 
     /** A header below the skipped lines shows that they are no data. */

@@ -105,6 +105,9 @@ final class PeopleReader {
 
     private static int findIdColumn(Table table, ImportOptions options) {
         int namedIdColumn = ColumnRole.ID.findColumn(table, options.idColumn);
+        if (namedIdColumn < 0) {
+            table.checkIndexIsStored();
+        }
         checkInput(
                 namedIdColumn >= 0 || !table.hasHeader() || table.getStoredColumnCount() == 1,
                 "%s: cannot tell which column holds the id. Set --id-column. %s",

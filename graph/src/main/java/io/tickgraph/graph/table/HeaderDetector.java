@@ -38,18 +38,16 @@ final class HeaderDetector {
         int knownIndex = findKnownHeader(rows, hints.isKnownHeader());
         Boolean hasHeader = hints.hasHeader();
         if (hasHeader != null && !hasHeader) {
-            return -1;
+            boolean isRecognizedInPart = hints.content() == LayoutHints.Content.EDGE_PART
+                    && knownIndex == 0
+                    && !new HeaderDetector(rows, 0, hints.content()).hasNamesLikeIds();
+            return isRecognizedInPart ? 0 : -1;
         }
         if (knownIndex < 0) {
-            if (hasHeader != null && hints.content() != LayoutHints.Content.CONTINUED_EDGES) {
-                return 0;
-            }
             var detector = new HeaderDetector(rows, 0, hints.content());
-            Optional<Boolean> isHeader = detector.classifyUnknownRow();
-            if (isHeader.isEmpty() && hasHeader == null) {
-                throw detector.createAmbiguityError();
-            }
-            return isHeader.orElse(false) ? 0 : -1;
+            return hasHeader != null || detector.classifyUnknownRow().orElseThrow(detector::createAmbiguityError)
+                    ? 0
+                    : -1;
         }
         var detector = new HeaderDetector(rows, knownIndex, hints.content());
         if (detector.rowsBelow.stream().noneMatch(Row::mayHaveNumericIds)) {

@@ -21,8 +21,11 @@ public record LayoutHints(
     /** What a row describes, which determines its id count and the options that resolve an ambiguous layout. */
     public enum Content {
         EDGES(2, "Set --header or --no-header.", "Set --delimiter."),
-        /** A later part of edges whose first part has a header, which a part may repeat or omit. */
-        CONTINUED_EDGES(2, "If only the first part has a header, set --header.", "Set --delimiter."),
+        /** One of several files of edges, as {@code split} produces them. */
+        EDGE_PART(
+                2,
+                "Set --header if every part has a header, or --no-header if only those with recognized names have one.",
+                "Set --delimiter."),
         PEOPLE(1, "Name the id column in a header, and set --id-column to that name.", "Add a header.");
 
         final int idCount;

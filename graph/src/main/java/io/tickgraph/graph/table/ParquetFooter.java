@@ -2,8 +2,9 @@ package io.tickgraph.graph.table;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tickgraph.api.InvalidInputException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -49,7 +50,12 @@ record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, Lis
     private static final int TRAILER_BYTES = 8;
 
     /** A named index of pandas, which has the value {@code start + step * rowIndex} and no column in the file. */
-    record RangeIndex(String name, long start, long step) {}
+    record RangeIndex(String name, long start, long stop, long step) {
+        /** Each part of a partitioned frame has the range of the whole frame. */
+        boolean hasLength(long rowCount) {
+            return step != 0 && Math.ceilDiv(stop - start, step) == rowCount;
+        }
+    }
 
     /** Rejects {@code file} if DuckDB would return wrong values for it. */
     static ParquetFooter inspectFile(Path file) {
@@ -71,11 +77,13 @@ record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, Lis
                     verifyPages(file, channel, chunk.getMeta_data());
                 }
             }
-            JsonNode indexColumns = new ObjectMapper()
+            JsonNode indexColumns = JsonMapper.builder()
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .build()
                     .readTree(findValue(metadata, "pandas").orElse("{}"))
                     .path("index_columns");
             return new ParquetFooter(
-                    readRangeIndexes(file, indexColumns, metadata.getNum_rows()),
+                    readRangeIndexes(indexColumns),
                     indexColumns
                             .valueStream()
                             .map(node -> node.asText().strip())
@@ -120,25 +128,16 @@ record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, Lis
                 .findFirst();
     }
 
-    private static List<RangeIndex> readRangeIndexes(Path file, JsonNode indexColumns, long rowCount) {
-        var indexes = new ArrayList<RangeIndex>();
-        for (JsonNode node : indexColumns) {
-            if (!node.path("kind").asText().equals("range") || !node.hasNonNull("name")) {
-                continue;
-            }
-            var index = new RangeIndex(
-                    node.path("name").asText().strip(),
-                    node.path("start").asLong(),
-                    node.path("step").asLong());
-            checkInput(
-                    index.step() != 0
-                            && Math.ceilDiv(node.path("stop").asLong() - index.start(), index.step()) == rowCount,
-                    "%s does not store the values of the pandas index %s. Write it with to_parquet(index=True).",
-                    file,
-                    Row.quoteText(index.name()));
-            indexes.add(index);
-        }
-        return indexes;
+    private static List<RangeIndex> readRangeIndexes(JsonNode indexColumns) {
+        return indexColumns
+                .valueStream()
+                .filter(node -> node.path("kind").asText().equals("range") && node.hasNonNull("name"))
+                .map(node -> new RangeIndex(
+                        node.path("name").asText().strip(),
+                        node.path("start").asLong(),
+                        node.path("stop").asLong(),
+                        node.path("step").asLong()))
+                .toList();
     }
 
     /** {@code encodedSchema} is an Arrow message in Base64: a marker of -1 in newer files, a length, and the content. */

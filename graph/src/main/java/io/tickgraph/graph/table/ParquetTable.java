@@ -33,6 +33,7 @@ public final class ParquetTable implements Table {
     /** Columns of bytes. Some writers store text without marking it as such. */
     private final BitSet binaryColumns = new BitSet();
 
+    private final List<String> unstoredIndexNames = new ArrayList<>();
     private final BitSet indexColumns = new BitSet();
     private final Charset binaryEncoding;
     private final long rowCount;
@@ -67,7 +68,12 @@ public final class ParquetTable implements Table {
             }
         }
         for (ParquetFooter.RangeIndex index : footer.rangeIndexes()) {
-            if (!columnNames.contains(index.name())) {
+            if (columnNames.contains(index.name())) {
+                continue;
+            }
+            if (!index.hasLength(rowCount)) {
+                unstoredIndexNames.add(index.name());
+            } else {
                 indexColumns.set(columnNames.size());
                 columnNames.add(index.name());
                 selectExpressions.add(formatExpression(
@@ -104,6 +110,15 @@ public final class ParquetTable implements Table {
     @Override
     public boolean isIndexColumn(int column) {
         return indexColumns.get(column);
+    }
+
+    @Override
+    public void checkIndexIsStored() {
+        if (!unstoredIndexNames.isEmpty()) {
+            throw new InvalidInputException(file + " does not store the values of the pandas index "
+                    + Row.quoteText(unstoredIndexNames.getFirst())
+                    + ". Write it with to_parquet(index=True), or name the id columns in the options.");
+        }
     }
 
     @Override

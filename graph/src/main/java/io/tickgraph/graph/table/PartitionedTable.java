@@ -110,6 +110,11 @@ public final class PartitionedTable implements Table {
     }
 
     @Override
+    public void checkIndexIsStored() {
+        part.checkIndexIsStored();
+    }
+
+    @Override
     public Optional<TextLayout> findLayout() {
         return part.findLayout();
     }

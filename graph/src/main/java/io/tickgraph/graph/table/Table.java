@@ -51,6 +51,9 @@ public interface Table {
         return false;
     }
 
+    /** Rejects a file that lacks the values of a named index of pandas. Call it before guessing which columns hold ids. */
+    default void checkIndexIsStored() {}
+
     /** Returns the layout of a delimited text file. */
     default Optional<TextLayout> findLayout() {
         return Optional.empty();

@@ -120,6 +120,27 @@ final class ParquetImportTest extends ImportFixture {
         assertEquals(List.of("1>2"), importEdges(options));
     }
 
+    @Test
+    void keepsOrderOfUnnamedIndexLevels() throws IOException, SQLException {
+        ImportOptions options = createOptions(writeParquet(
+                "edges.parquet",
+                "SELECT 0.5 AS weight, 1 AS __index_level_0__, 2 AS __index_level_1__",
+                "(KV_METADATA {pandas: '{\"index_columns\": [\"__index_level_0__\", \"__index_level_1__\"]}'})"));
+        options.directed = true;
+        assertEquals(List.of("1>2 weight=0.5"), importEdges(options));
+    }
+
+    @Test
+    void ignoresUnusedMetadataOfPandas() throws IOException, SQLException {
+        ImportOptions options = createOptions(writeParquet(
+                "edges.parquet",
+                "SELECT 1 AS source, 2 AS target",
+                "(KV_METADATA {pandas: '{\"attributes\": {\"mean\": NaN}, \"index_columns\": [{\"kind\": \"range\","
+                        + " \"name\": \"edge_id\", \"start\": 0, \"stop\": 9, \"step\": 1}]}'})"));
+        options.directed = true;
+        assertEquals(List.of("1>2"), importEdges(options));
+    }
+
     /** pyarrow wrote ten minutes as duration("s") in the column seconds, and as duration("ns") in weight. */
     @Test
     void rejectsDurationsInFractionsOfASecond() throws IOException {

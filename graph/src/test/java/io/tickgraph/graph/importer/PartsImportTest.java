@@ -39,9 +39,23 @@ final class PartsImportTest extends ImportFixture {
     @Test
     void readsSplitFileWithNamesAsIds() throws IOException {
         ImportOptions options = createParts("source,target\nann,bob\n", "cid,dan\neve,fay\n");
-        assertRejected(options, "part-1", "only the first part", "--header");
-        options.hasHeader = true;
+        assertRejected(options, "part-1", "--no-header");
+        options.hasHeader = false;
         assertEquals(List.of("ann>bob", "cid>dan", "eve>fay"), importEdges(options));
+    }
+
+    @Test
+    void appliesHeaderOptionToEveryPart() throws IOException {
+        ImportOptions options = createParts("1,2\n3,4\n", "1,2\n5,6\n");
+        options.hasHeader = true;
+        assertEquals(List.of("3>4", "5>6"), importEdges(options));
+        createParts("case,contact\nann,bob\n", "infector,infectee\ncid,dan\n");
+        assertRejected(options, "other columns");
+    }
+
+    @Test
+    void rejectsPartThatEndsAfterItsComments() throws IOException {
+        assertRejected(createParts("1 2\n", "# Nodes: 4 Edges: 3\n"), "part-1", "declares 3 edges");
     }
 
     @Test

@@ -146,8 +146,10 @@ record ForkRules(Stage stage, Stage parent) {
         }
         for (InterventionEntry started : listStartedVersions(entry)) {
             Parameter before = started.table();
-            if (!Parameters.areEqual(table.get("vaccine"), before.get("vaccine"))) {
-                throw createStartedError(entry, "change its 'vaccine'");
+            for (String key : List.of("vaccine", "to")) {
+                if (!Parameters.areEqual(table.get(key), before.get(key))) {
+                    throw createStartedError(entry, "change its '" + key + "'");
+                }
             }
             if (hasCount
                     && (table.get("count").asLong() < before.get("count").asLongIn(0, Long.MAX_VALUE, Long.MAX_VALUE)
@@ -167,7 +169,21 @@ record ForkRules(Stage stage, Stage parent) {
                 throw createStartedError(
                         entry, "move it from index " + other.index() + ", which identifies its people");
             }
+            if (entry.parseTicks().firstTick() <= getForkTick()
+                    && isRemoved(other)
+                    && !DoseRecords.allowsRepeat(other.table())
+                    && !listStartedVersions(other).isEmpty()) {
+                throw table.createError("this could be the started vaccination of index " + other.index()
+                        + ", which identifies its people. Keep that one at its index, and lift it by setting 'end';"
+                        + " or set 'start' to " + stage.firstTick() + " in a new one");
+            }
         }
+    }
+
+    /** Returns whether the fork has no vaccination at the index of the parent's {@code entry}. */
+    private boolean isRemoved(InterventionEntry entry) {
+        return InterventionEntry.listEntries(stage, "vaccination").stream()
+                .noneMatch(other -> other.index() == entry.index());
     }
 
     private static boolean hasEqualEntry(Stage other, InterventionEntry entry) {

@@ -31,20 +31,28 @@ record InheritedBranches(int[][] forkBranches) {
     }
 
     private static int findBranch(Branches before, int branch, Branches after) {
+        if (hasOnlyNewTargets(before, after)) {
+            return branch;
+        }
         int target = before.transitions()[branch].to();
         int[] candidates = listBranchesTo(after, target);
-        if (candidates.length > 0) {
-            int rank = Arrays.binarySearch(listBranchesTo(before, target), branch);
-            return candidates[Math.min(rank, candidates.length - 1)];
+        int rank = Arrays.binarySearch(listBranchesTo(before, target), branch);
+        return candidates.length == 0 ? REMOVED : candidates[Math.min(rank, candidates.length - 1)];
+    }
+
+    /** Returns whether the probabilities are equal, and no target that has left a branch has come to another. */
+    private static boolean hasOnlyNewTargets(Branches before, Branches after) {
+        if (before.transitions().length != after.transitions().length
+                || !Arrays.equals(before.probabilities(), after.probabilities())
+                || !Arrays.equals(before.defaultBranches(), after.defaultBranches())) {
+            return false;
         }
-        // With equal probabilities, the fork has only given the branch a new target.
-        boolean hasNewTarget = before.transitions().length == after.transitions().length
-                && Arrays.equals(before.probabilities(), after.probabilities())
-                && Arrays.equals(before.defaultBranches(), after.defaultBranches())
-                && IntStream.range(0, before.transitions().length)
-                        .allMatch(other -> before.transitions()[other].to() == after.transitions()[other].to()
-                                || listBranchesTo(after, before.transitions()[other].to()).length == 0);
-        return hasNewTarget ? branch : REMOVED;
+        int[] changedBranches = IntStream.range(0, before.transitions().length)
+                .filter(branch -> before.transitions()[branch].to() != after.transitions()[branch].to())
+                .toArray();
+        return IntStream.of(changedBranches)
+                .noneMatch(left -> IntStream.of(changedBranches)
+                        .anyMatch(other -> after.transitions()[other].to() == before.transitions()[left].to()));
     }
 
     private static int[] listBranchesTo(Branches branches, int target) {

@@ -70,7 +70,7 @@ interface PersonFactor {
                 ? Parameters.requireExclusiveKey(parameter, "by", "attribute", "distribution")
                 : "";
         return switch (key) {
-            case "attribute" -> FromAttribute.parseFactor(parameter, attributes);
+            case "attribute" -> FromAttribute.parseFactor(parameter, configuration.stage());
             case "distribution" ->
                 new Drawn(
                         parseQuantiles(parameter),
@@ -152,12 +152,19 @@ interface PersonFactor {
         }
     }
 
-    record FromAttribute(VertexAttribute attribute, double max) implements PersonFactor {
-        private static FromAttribute parseFactor(Parameter table, List<VertexAttribute> attributes) {
-            VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), attributes);
+    /** {@code scale} is a typical value, judging by {@code max} and by a {@code weight_scale} that may offset small values */
+    record FromAttribute(VertexAttribute attribute, double max, double scale) implements PersonFactor {
+        private static FromAttribute parseFactor(Parameter table, Stage stage) {
+            VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), stage.attributes());
             Attributes.checkNumeric(table.get("attribute"), attribute);
-            return new FromAttribute(
-                    attribute, table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER));
+            double max = table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER);
+            double weightScale = Parameters.parseMultiplier(stage.model().get("weight_scale"));
+            return new FromAttribute(attribute, max, Math.min(max, 1 / Math.max(1, weightScale)));
+        }
+
+        @Override
+        public double getResolution(VertexState person) {
+            return Math.max(getValue(person), scale * Drawn.RELATIVE_RESOLUTION);
         }
 
         @Override
