@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.admission.DiskEstimate;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.ClusterState;
@@ -157,6 +158,7 @@ final class StallMonitor {
                 + (shards.size() > MAX_NAMED_SHARDS ? " and " + (shards.size() - MAX_NAMED_SHARDS) + " more" : "");
         RunSpec spec = proposer.getRun().getSpec();
         GraphRecord graph = proposer.getCluster().findGraph(spec.graphId()).orElseThrow();
+        long[] replicaBytes = DiskEstimate.estimateReplicaBytes(spec);
         return switch (resource) {
             case REPLICA ->
                 "No reachable worker has a current replica of " + names
@@ -175,7 +177,7 @@ final class StallMonitor {
                 "Too few workers have a working disk with space for a replica of " + names + " ("
                         + formatSize(
                                 shards,
-                                shard -> spec.getReplicaDiskBytes(shard)
+                                shard -> replicaBytes[shard]
                                         + graph.shards().get(shard).sizeBytes())
                         + "). Add a worker or free disk space.";
             case COMMIT_LOG ->
