@@ -16,4 +16,6 @@ undetected with `verify = "sampled"`.
 
 **Test** `CheckedArrayTest.detectsEveryPairOfFlips` and `CorruptionTest.everyPairOfFlipsIsDetectedOrHarmless`.
 
-**Cost** One multiplication per written value and per verified word.
+**Cost** One multiplication per written value and per verified word. `EngineBenchmark` with 1.5 million people, on two
+threads of a loaded machine, alternating: `endemic` took 13.0, 12.3 and 9.5 ms of CPU time per tick instead of 12.3, 11.4 and 11.0,
+of which verification took about 0.43 instead of 0.15. One run of `dense` took 175 ms, against 149 and 159.

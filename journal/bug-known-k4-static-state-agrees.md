@@ -15,5 +15,6 @@ functions, classifiers or predicates write. A difference is still lost if the on
 kinds recur in the next replay.
 
 **Test** `CrossCheckTest.revealsValueThatFirstVertexStores` and `acceptsCacheThatDependsOnNoVertex`.
+`revealsValueThatFirstEdgeStores` shows what remains, and is expected to fail.
 
 **Cost** One more call per shard and tick in the second execution.

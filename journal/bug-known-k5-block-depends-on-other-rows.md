@@ -14,4 +14,6 @@ same.
 **Test** `CrossCheckTest.revealsDependenceOnOtherRows` and `CrossCheckSimulationTest`. The differential tests cross-check every
 eleventh tick.
 
-**Cost** The second execution of a `BlockProgram` loses the speed of blocks, and commits wait for it.
+**Cost** The second execution of a `BlockProgram` loses the speed of blocks, and commits wait for it. With
+`endemic` on 1.5 million people and one thread of a loaded machine, a tick took 178, 112 and 87 ms instead of 18, 24 and 28 ms,
+alternating, with equal digests.

@@ -2,13 +2,17 @@ package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static io.tickgraph.engine.testing.ScriptedModel.defineProgram;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tickgraph.api.BlockProgram;
+import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.engine.local.LocalRun;
@@ -77,6 +81,31 @@ final class CrossCheckTest {
             assertNotEquals(
                     computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.ASCENDING),
                     computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.DESCENDING));
+        }
+    }
+
+    /** No dry run precedes the calls of an edge function. */
+    @Test
+    void revealsValueThatFirstEdgeStores() throws IOException {
+        Function<TestGraph, ModelDefinition> createModel = graph -> defineModel(graph.graph(), builder -> {
+            Field field = builder.addField("value", FieldType.INT64);
+            var firstId = new AtomicLong(-1);
+            SignalType type = builder.addSignalType("signal", 0)
+                    .withEdgeFunction(signal -> {
+                        firstId.compareAndSet(-1, signal.getTargetId());
+                        signal.setWord(0, firstId.get());
+                        return true;
+                    })
+                    .buildCombined(Combiner.of(Reduction.SUM));
+            return vertex -> {
+                vertex.setLong(field, vertex.getCombined(type, 0));
+                vertex.broadcast(type);
+            };
+        });
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1)) {
+            List<Long> first = computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.ASCENDING);
+            List<Long> second = computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.DESCENDING);
+            expectFailure(AssertionError.class, "not equal", () -> assertNotEquals(first, second));
         }
     }
 
