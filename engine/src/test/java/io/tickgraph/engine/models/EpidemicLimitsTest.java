@@ -85,6 +85,19 @@ class EpidemicLimitsTest extends ModelTestBase {
     }
 
     @Test
+    void keepsImmunityThroughSeedIntoSecondSusceptibleState() {
+        ModelRun run = runModel(
+                12,
+                "states=['S', 'I', 'R', 'S2']",
+                "variants=[{name='a'}]",
+                "immunity=[{source='a', protection=1}]",
+                "transmissions=[{from='S', to='I', contact='I', probability=0}, {from='S2', to='I', contact='I', probability=1}]",
+                "transitions=[{from='I', to='R', dwell={distribution='fixed', ticks=1}}]",
+                "seeds=[{state='I', fraction=1}, {state='S2', tick=4, fraction=1}, {state='I', tick=6, count=20}]");
+        assertEquals(PERSON_COUNT - 20, run.getSeries("S2")[12]);
+    }
+
+    @Test
     void givesRepeatedVaccineOnceInCampaignOfOneTick() {
         ModelRun run = runModel(
                 9,

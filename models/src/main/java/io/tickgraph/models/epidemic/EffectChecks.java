@@ -138,6 +138,7 @@ final class EffectChecks {
         int initialState = stage.disease().initialState();
         return !seed.table().get("variant").isPresent()
                 && seed.from().get(initialState)
-                && seed.state() != initialState;
+                && seed.state() != initialState
+                && !Cases.findSusceptibleStates(stage.disease()).get(seed.state());
     }
 }
