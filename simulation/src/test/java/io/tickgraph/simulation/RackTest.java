@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.storage.BlobFiles;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,59 @@ class RackTest {
 
     private static final int RACK_COUNT = 4;
     private static final int MACHINES_PER_RACK = 4;
+
+    @Test
+    void storesNoGraphFileInOneRack() {
+        try (var cluster = new SimulatedCluster(new World(1), Workload.getVariant(DENSE_VARIANT))) {
+            addRack(cluster, "a", 6);
+            addRack(cluster, "b", 1);
+            var client = new SimulatedClient(cluster, -1, -1);
+            client.submitsRun = false;
+            cluster.getHosts().forEach(Host::start);
+            cluster.world.queue.runUntil(() -> false, 3 * SECOND_NANOS);
+            client.start();
+            assertTrue(cluster.world.queue.runUntil(
+                    () -> !cluster.commitLog.getState().graphs().isEmpty(), 60 * SECOND_NANOS));
+            assertTrue(holdsGraph(cluster, cluster.workers.getLast()));
+        }
+    }
+
+    @Test
+    void copiesGraphAndReplicasToRacksThatJoinLater() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 8)) {
+            script.runUntilTick(5);
+            script.pauseRun();
+            addRack(script.cluster, "b", 1);
+            addRack(script.cluster, "c", 1);
+            script.cluster.workers.forEach(Host::start);
+            List<String> names = List.of(script.cluster.workers.get(8).name, script.cluster.workers.get(9).name);
+            script.runUntil(
+                    "replicas in three racks",
+                    () -> script.getRun(1).activity().shards().stream()
+                            .allMatch(shard -> shard.replicas().containsAll(names)));
+        }
+    }
+
+    @Test
+    void repairsGraphThatIsStoredInOneRack() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
+            script.finishRuns();
+            addRack(script.cluster, "b", 1);
+            script.cluster.workers.getLast().start();
+            script.runUntil("the copies", () -> holdsGraph(script.cluster, script.cluster.workers.getLast()));
+        }
+    }
+
+    private static void addRack(SimulatedCluster cluster, String rack, int machineCount) {
+        for (int machine = 0; machine < machineCount; machine++) {
+            cluster.addWorker(rack + machine, SimulatedCluster.AMPLE_MEMORY_BYTES).rack = rack;
+        }
+    }
+
+    private static boolean holdsGraph(SimulatedCluster cluster, Host host) {
+        return cluster.workload.graph.shards().stream()
+                .allMatch(blob -> host.disk.getDurableFiles("blobs").containsKey(BlobFiles.getPath(blob)));
+    }
 
     @Test
     void losesRackWithoutPause() {

@@ -120,6 +120,19 @@ public final class ClusterClient implements AutoCloseable {
         });
     }
 
+    /** Like {@link #uploadGraph}, but does not wait for workers if the graph is registered and no file can be added. */
+    public GraphStatus ensureGraph(Path directory, TransferListener listener) throws IOException {
+        GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(directory));
+        if (isRegistered(graph.id()) && listFilesToUpload(graph, directory).isEmpty()) {
+            for (GraphStatus status : listGraphs()) {
+                if (status.graphId().equals(graph.id())) {
+                    return status;
+                }
+            }
+        }
+        return uploadGraph(directory, listener);
+    }
+
     /** Registers a graph. Throws {@link MissingBlobException} unless the cluster holds all of its shards. */
     public GraphStatus registerGraph(GraphManifest manifest) throws IOException {
         return postJson(GRAPHS_PATH, manifest.toJson(), GraphStatus.class);

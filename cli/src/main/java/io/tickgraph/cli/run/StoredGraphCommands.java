@@ -30,7 +30,11 @@ public final class StoredGraphCommands {
 
         @Override
         int executeCommand(ClusterClient client) throws IOException {
-            System.out.println(uploadGraph(client, graphDirectory).graphId());
+            GraphStatus graph;
+            try (ProgressBar progressBar = ProgressBar.createForBytes("upload")) {
+                graph = client.uploadGraph(graphDirectory, progressBar::setProgress);
+            }
+            System.out.println(graph.graphId());
             return ExitCode.OK;
         }
     }
@@ -89,10 +93,10 @@ public final class StoredGraphCommands {
         }
     }
 
-    /** Uploads what the cluster lacks of a graph, with a progress bar. */
+    /** Uploads what the cluster lacks of a graph for a run, with a progress bar. */
     public static GraphStatus uploadGraph(ClusterClient client, Path graphDirectory) throws IOException {
         try (ProgressBar progressBar = ProgressBar.createForBytes("upload")) {
-            return client.uploadGraph(graphDirectory, progressBar::setProgress);
+            return client.ensureGraph(graphDirectory, progressBar::setProgress);
         }
     }
 

@@ -37,6 +37,7 @@ final class BlobIndex {
     private List<Holder> workers = List.of();
     private List<Holder> coordinators = List.of();
     private List<String> drainedNames = List.of();
+    private boolean hasSeveralRacks;
     private long machineCount;
     private long machineCountSinceNanos;
     private long livenessVersion;
@@ -57,7 +58,7 @@ final class BlobIndex {
 
     /**
      * Returns the blobs that may need maintenance. The others, which are nearly all, are referenced and have exactly
-     * three copies, on active workers of distinct machines.
+     * three copies, on active workers of distinct machines, and not in only one of several racks.
      */
     Set<BlobRef> getUnsettledBlobs() {
         return unsettledBlobs;
@@ -98,6 +99,22 @@ final class BlobIndex {
                 .distinct()
                 .limit(REPLICA_COUNT)
                 .count();
+    }
+
+    /** Returns whether the holders of {@code blob} that pass {@code filter} share one rack, although there are others. */
+    boolean isInOneRack(BlobRef blob, Predicate<Holder> filter) {
+        return hasSeveralRacks
+                && countRacks(getCopies(blob).stream().map(HeldCopy::holder).filter(filter)) == 1;
+    }
+
+    /** Returns whether the active workers have different rack labels. */
+    boolean hasSeveralRacks() {
+        return hasSeveralRacks;
+    }
+
+    /** Counts up to two racks. */
+    private static long countRacks(Stream<Holder> holders) {
+        return holders.map(Holder::getRack).distinct().limit(2).count();
     }
 
     /** Returns the number of worker machines that should hold each blob. */
@@ -161,6 +178,10 @@ final class BlobIndex {
         holders.values().stream()
                 .filter(holder -> holder.isActiveWorker() != previousWorkers.contains(holder))
                 .forEach(holder -> holder.copies.keySet().forEach(this::classifyBlob));
+        if (hasSeveralRacks != (countRacks(workers.stream()) > 1)) {
+            hasSeveralRacks = !hasSeveralRacks;
+            copiesByBlob.keySet().forEach(this::classifyBlob);
+        }
         long currentMachineCount =
                 workers.stream().map(Holder::getMachine).distinct().count();
         if (currentMachineCount != machineCount) {
@@ -259,7 +280,9 @@ final class BlobIndex {
     private void classifyBlob(BlobRef blob) {
         int copyCount = getCopies(blob).size();
         boolean isSettled = isReferenced(blob)
-                ? copyCount == REPLICA_COUNT && countMachines(blob, Holder::isActiveWorker) == REPLICA_COUNT
+                ? copyCount == REPLICA_COUNT
+                        && countMachines(blob, Holder::isActiveWorker) == REPLICA_COUNT
+                        && !isInOneRack(blob, Holder::isActiveWorker)
                 : copyCount == 0;
         if (isSettled) {
             unsettledBlobs.remove(blob);

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Restores the copies of referenced blobs: three on worker machines and, for inputs, one on a coordinator. */
+/** Restores the copies of referenced blobs: three on worker machines, not all in one rack, and, for inputs, one on a coordinator. */
 final class BlobRepairer {
     /** Outlasts a pause or reboot of 30 s, after which the copies of the absent worker are usable again. */
     private static final long GRACE_NANOS = SECONDS.toNanos(40);
@@ -127,20 +127,28 @@ final class BlobRepairer {
             BlobRef blob, boolean isOptional, boolean isClusterRestarting, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
         int liveCount = index.countMachines(blob, Holder::isActiveWorker);
-        if (liveCount >= targetCount
-                || blobsInRepair.contains(blob)
-                || index.countMachines(blob, holder -> holder.isLive) == 0) {
+        if (blobsInRepair.contains(blob) || index.countMachines(blob, holder -> holder.isLive) == 0) {
             return false;
         }
         Predicate<Holder> mayReturn = holder -> isInGracePeriod(holder, blob, isOptional || isClusterRestarting)
                 && !reportingNames.contains(holder.identity.name());
+        Predicate<Holder> isCounted =
+                holder -> holder.isWorker && !holder.isDrained && (holder.isLive || mayReturn.test(holder));
+        if (liveCount >= targetCount) {
+            return index.isInOneRack(blob, isCounted) && hasRoomInOtherRack(blob);
+        }
         return (liveCount < 2 && !isOptional && !isClusterRestarting)
-                || index.countMachines(
-                                blob,
-                                holder -> holder.isWorker
-                                        && !holder.isDrained
-                                        && (holder.isLive || mayReturn.test(holder)))
-                        < targetCount;
+                || index.countMachines(blob, isCounted) < targetCount;
+    }
+
+    private boolean hasRoomInOtherRack(BlobRef blob) {
+        Set<String> racks = index.getCopies(blob).stream()
+                .map(HeldCopy::holder)
+                .filter(Holder::isActiveWorker)
+                .map(Holder::getRack)
+                .collect(Collectors.toSet());
+        return index.getWorkers().stream()
+                .anyMatch(worker -> !racks.contains(worker.getRack()) && worker.hasAmpleSpace(blob.sizeBytes()));
     }
 
     private boolean isInGracePeriod(Holder holder, BlobRef blob, boolean ignoresSize) {

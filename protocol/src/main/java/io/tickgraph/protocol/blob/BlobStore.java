@@ -12,6 +12,7 @@ import io.tickgraph.storage.MappedFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 final class BlobStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
-    private static final int MAX_READ_RETRIES = 10;
+    private static final int MAX_BACKOFF_EXPONENT = 7;
+    private static final int MAX_MISSING_FILE_RETRIES = 10;
 
     private final Environment environment;
     private final Disk disk;
@@ -40,6 +42,10 @@ final class BlobStore {
     private final Listener listener;
     private final Map<BlobRef, StoredCopy> copies = new LinkedHashMap<>();
     private final Map<BlobRef, Queue<Runnable>> operations = new LinkedHashMap<>();
+
+    /** The blobs for which another read of the file is scheduled. */
+    private final Set<BlobRef> unreadableBlobs = new HashSet<>();
+
     private boolean isRecovered;
     private long lastVersion;
     private long verifiedBytes;
@@ -249,14 +255,21 @@ final class BlobStore {
                 },
                 failure -> {
                     reportLoss.accept(failure);
-                    if (retryCount == MAX_READ_RETRIES) {
-                        deleteFile(blob);
-                    } else {
-                        // A read error may be transient and this copy may be the last one, so the file stays for now.
-                        environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount + 1));
-                        finishOperation(blob);
+                    // A read error says nothing about the content and this copy may be the last one, so the file stays.
+                    if (retryCount < MAX_MISSING_FILE_RETRIES || !(failure instanceof NoSuchFileException)) {
+                        scheduleRestoration(blob, retryCount);
                     }
+                    finishOperation(blob);
                 });
+    }
+
+    private void scheduleRestoration(BlobRef blob, int retryCount) {
+        if (unreadableBlobs.add(blob)) {
+            environment.schedule(RETRY_NANOS << Math.min(retryCount, MAX_BACKOFF_EXPONENT), () -> {
+                unreadableBlobs.remove(blob);
+                restoreCopy(blob, retryCount + 1);
+            });
+        }
     }
 
     private void restoreCopy(BlobRef blob, int retryCount) {
@@ -273,7 +286,7 @@ final class BlobStore {
                             blob,
                             files::recoverBlobs,
                             _ -> addCopy(blob, Optional.of(BlobClaim.UNKNOWN), true),
-                            _ -> environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount))),
+                            _ -> scheduleRestoration(blob, retryCount)),
                     _ -> {});
         });
     }

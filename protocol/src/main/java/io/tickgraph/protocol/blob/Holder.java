@@ -32,6 +32,10 @@ final class Holder {
         return identity.machine();
     }
 
+    String getRack() {
+        return identity.rack();
+    }
+
     /** Returns whether this process's copies count as replicas. A drained worker is only a source. */
     boolean isActiveWorker() {
         return isLive && isWorker && !isDrained;

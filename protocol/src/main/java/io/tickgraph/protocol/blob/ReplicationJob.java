@@ -158,9 +158,12 @@ final class ReplicationJob {
                                 .getMachines(request -> request.isResponsive(nowNanos))
                                 .size()
                         < MAX_RESPONSIVE_MACHINES) {
-            Optional<Holder> worker = selectWorker(blobRequests, blobRequests.getMachines(_ -> true))
+            Optional<Holder> worker = selectInOtherRack(blobRequests, healthyMachines)
+                    .or(() -> selectWorker(blobRequests, blobRequests.getMachines(_ -> true), _ -> true))
                     .or(() -> selectWorker(
-                            blobRequests, blobRequests.getMachines(request -> request.isResponsive(nowNanos))));
+                            blobRequests,
+                            blobRequests.getMachines(request -> request.isResponsive(nowNanos)),
+                            _ -> true));
             if (worker.isEmpty()) {
                 break;
             }
@@ -180,9 +183,30 @@ final class ReplicationJob {
         }
     }
 
+    /** Selects the last machine of a blob whose {@code chosenMachines} share a rack, so that it survives that rack's loss. */
+    private Optional<Holder> selectInOtherRack(BlobRequests blobRequests, Set<String> chosenMachines) {
+        if (chosenMachines.size() != BlobIndex.REPLICA_COUNT - 1) {
+            return Optional.empty();
+        }
+        List<String> racks = blobRequests.requests().stream()
+                .map(CopyRequest::getWorker)
+                .filter(worker -> chosenMachines.contains(worker.getMachine()))
+                .map(Holder::getRack)
+                .distinct()
+                .toList();
+        return racks.size() == 1 && index.hasSeveralRacks()
+                ? selectWorker(
+                        blobRequests,
+                        blobRequests.getMachines(_ -> true),
+                        worker -> !racks.contains(worker.getRack()) && !worker.isUnderDiskPressure())
+                : Optional.empty();
+    }
+
     /** Prefers the existing copies that are least likely to be trimmed, then asks the placement. */
-    private Optional<Holder> selectWorker(BlobRequests blobRequests, Set<String> excludedMachines) {
+    private Optional<Holder> selectWorker(
+            BlobRequests blobRequests, Set<String> excludedMachines, Predicate<Holder> filter) {
         Predicate<Holder> eligible = worker -> worker.isActiveWorker()
+                && filter.test(worker)
                 && !excludedMachines.contains(worker.getMachine())
                 && blobRequests.findRequest(worker.identity).isEmpty();
         return index.getCopies(blobRequests.blob()).stream()

@@ -182,6 +182,11 @@ public final class Coordinator implements Node, ClusterService {
     private void handleWorkerHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         log.observeWorker(heartbeat.worker().name(), heartbeat.witness());
         if (!directory.handleHeartbeat(heartbeat)) {
+            directory
+                    .findNameOwner(heartbeat.worker())
+                    .filter(_ -> isActingLeader())
+                    .ifPresent(owner -> environment.send(
+                            heartbeat.worker().address(), new ClusterMessage.NameConflict(heartbeat.worker(), owner)));
             return;
         }
         long intervalNanos = directory.getWorkerHeartbeatIntervalNanos();

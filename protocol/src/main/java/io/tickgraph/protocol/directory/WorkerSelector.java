@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -65,9 +66,42 @@ public final class WorkerSelector {
 
     /**
      * Returns the workers that {@code run} should add to {@code poolNames}. Once the pool has sufficient machines, it
-     * takes none that is busier than those: every run on a shared machine would wait for it in each tick.
+     * takes none that is busier than those: every run on a shared machine would wait for it in each tick. Only a
+     * missing rack is added regardless.
      */
     public List<String> extendPool(RunRecord run, GraphRecord graph, Collection<String> poolNames) {
+        var names = new ArrayList<>(poolNames);
+        names.addAll(selectUsefulWorkers(run, graph, poolNames));
+        while (lacksRack(directory, names)) {
+            List<NodeIdentity> pool =
+                    findWorkers(names).map(WorkerView::identity).toList();
+            List<String> addedNames = selectWorkers(graph, worker -> isInOtherRack(worker, pool), 1);
+            addLoad(addedNames, getWeight(run));
+            if (!names.addAll(addedNames)) {
+                break;
+            }
+        }
+        return List.copyOf(names.subList(poolNames.size(), names.size()));
+    }
+
+    /** Returns whether a further worker, however busy, would let a shard of this pool have replicas in more racks. */
+    public static boolean lacksRack(NodeDirectory directory, Collection<String> poolNames) {
+        List<NodeIdentity> pool = poolNames.stream()
+                .flatMap(name -> directory.findWorker(name).stream())
+                .map(WorkerView::identity)
+                .toList();
+        return pool.stream().map(NodeIdentity::rack).distinct().count() < Submission.FULL_REPLICA_COUNT
+                && directory.getWorkers().stream()
+                        .anyMatch(worker -> isInOtherRack(worker, pool) && !directory.isDrained(worker.name()));
+    }
+
+    private static boolean isInOtherRack(NodeIdentity worker, List<NodeIdentity> pool) {
+        return pool.stream()
+                .noneMatch(other ->
+                        other.rack().equals(worker.rack()) || other.machine().equals(worker.machine()));
+    }
+
+    private List<String> selectUsefulWorkers(RunRecord run, GraphRecord graph, Collection<String> poolNames) {
         int usefulCount = Math.max(
                 getUsefulMachineCount(graph),
                 countMachinesForStandbys(run.submission().spec()));

@@ -34,6 +34,9 @@ public sealed interface ClusterMessage extends Message {
             long intervalNanos)
             implements ClusterMessage {}
 
+    /** The leader's answer to {@code worker} if the live worker {@code owner} has its name. */
+    record NameConflict(NodeIdentity worker, NodeIdentity owner) implements ClusterMessage {}
+
     /** From a coordinator to every other. */
     record CoordinatorHeartbeat(NodeIdentity coordinator, LogWitness witness, int liveWorkerCount)
             implements ClusterMessage {}

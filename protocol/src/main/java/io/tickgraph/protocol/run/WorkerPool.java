@@ -137,7 +137,8 @@ final class WorkerPool {
                 WorkerSelector.getUsefulMachineCount(graph),
                 2 * proposer.getRun().getSpec().countHeavyShards());
         // The machine of a worker that has sent this coordinator no heartbeat is unknown, and must not count twice.
-        if (poolNames.size() < usefulCount && poolNames.stream().allMatch(poller::containsWorker)) {
+        if ((poolNames.size() < usefulCount || WorkerSelector.lacksRack(services.directory(), poolNames))
+                && poolNames.stream().allMatch(poller::containsWorker)) {
             extendPool();
             poolNames.forEach(poller::addWorker);
         }

@@ -123,6 +123,10 @@ public final class Worker implements Node {
             }
         } else if (message instanceof GenerationMessage.Request request && isStarted) {
             generation.handleRequest(senderAddress, request);
+        } else if (message instanceof ClusterMessage.NameConflict conflict
+                && conflict.worker().equals(settings.identity())) {
+            environment.halt("The worker at " + conflict.owner().address() + " already has the name '"
+                    + conflict.owner().name() + "'. Start this worker with a unique --name");
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
             witness.recordWitness(reply.witness());
             heartbeatIntervalNanos = reply.intervalNanos();

@@ -84,6 +84,17 @@ class BlobTransferTest {
         assertArrayEquals(CONTENT, fetchBlob(holder, blob, Duration.ofSeconds(30)));
     }
 
+    @Test
+    void keepsOnlyCopyThatIsUnreadableForLong() {
+        var holder = cluster.workers.getFirst();
+        BlobRef blob = holder.storeBlob(CONTENT);
+        holder.disk.failureProbability = 1;
+        assertTrue(holder.readBlob(blob).isEmpty());
+        cluster.runFor(Duration.ofMinutes(20));
+        holder.disk.failureProbability = 0;
+        assertArrayEquals(CONTENT, fetchBlob(holder, blob, Duration.ofSeconds(40)));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {250_000, 1_250_000, 12_500_000})
     void repeatsFewChunksOnSlowLink(long linkBytesPerSecond) {

@@ -73,6 +73,8 @@ final class GraphRoutes {
                     return new Command.Fenced(
                             state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));
                 });
+        // The files of a graph that was already registered may have been lost, and unreferenced ones may have expired.
+        blobs.replicateBlobs(graph.listBlobs());
         context.json(describeGraph(result, manifest));
     }
 

@@ -63,6 +63,13 @@ class StoredDataRoutesTest {
     }
 
     @Test
+    void doesNotConfirmRegisteredGraphWithoutCopies() throws Exception {
+        GraphManifest graph = generateGraph(2);
+        applyCommand(new Command.RegisterGraph(RunSpecs.createGraphRecord(graph)));
+        api.assertStatus(424, "POST", GRAPHS, graph.toJson());
+    }
+
+    @Test
     void refusesResumptionThatPrecedesARepeatedPause() throws Exception {
         String run = "/api/v1/runs/" + submitRun(3);
         api.assertStatus(200, "POST", run + "/pause");
