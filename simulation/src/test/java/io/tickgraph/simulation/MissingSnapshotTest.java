@@ -68,6 +68,23 @@ class MissingSnapshotTest {
     }
 
     @Test
+    void recomputesLostOutputsAlthoughTheLeaderPauses() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.finishRuns();
+            script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
+            for (int pauseCount = 0; pauseCount < 3; pauseCount++) {
+                script.runFor(25 * SECOND_NANOS);
+                script.cluster.coordinators.forEach(
+                        host -> Objects.requireNonNull(host.process).setPaused(true));
+                script.runFor(3 * SECOND_NANOS / 2);
+                script.cluster.coordinators.forEach(
+                        host -> Objects.requireNonNull(host.process).setPaused(false));
+            }
+            assertTrue(script.world.pathCounts.containsKey("recovery: recomputation for OUTPUTS"));
+        }
+    }
+
+    @Test
     void repeatsAFailedExportLater() {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(20);

@@ -35,6 +35,7 @@ public final class LocalDisk implements Disk {
     private final Path root;
     private final FileStore fileStore;
     private final DiskQuota quota;
+    private final FileSystemReserve reserve;
 
     /** Opens {@code directory}, creating it if necessary, without a quota. */
     public LocalDisk(Path directory) throws IOException {
@@ -43,10 +44,16 @@ public final class LocalDisk implements Disk {
 
     /** Opens {@code directory}. An append fails if the total size of its files would exceed {@code quotaBytes}. */
     public LocalDisk(Path directory, long quotaBytes) throws IOException {
+        this(directory, quotaBytes, 0);
+    }
+
+    /** The same, and an append also fails if it would leave the file system less than {@code reservedBytes}. */
+    public LocalDisk(Path directory, long quotaBytes, long reservedBytes) throws IOException {
         createDirectories(directory.toAbsolutePath().normalize());
         root = directory.toRealPath();
         fileStore = Files.getFileStore(root);
         quota = new DiskQuota(quotaBytes);
+        reserve = new FileSystemReserve(fileStore::getUsableSpace, reservedBytes);
         if (quotaBytes != Long.MAX_VALUE) {
             registerExistingFiles(root);
         }
@@ -71,7 +78,15 @@ public final class LocalDisk implements Disk {
                 file,
                 FileChannel.open(file, CREATE_NEW, READ, WRITE),
                 isUncached ? DirectWriter.tryOpen(file, fileStore) : null,
-                quota.addFile(file, 0));
+                createAccount(file));
+    }
+
+    private DiskQuota.Account createAccount(Path file) {
+        DiskQuota.Account account = quota.addFile(file, 0);
+        return sizeBytes -> {
+            reserve.checkAppend(sizeBytes);
+            account.reserveBytes(sizeBytes);
+        };
     }
 
     @Override
@@ -119,7 +134,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long getFreeBytes() throws IOException {
-        return quota.updateFreeBytes(fileStore.getUsableSpace());
+        return quota.updateFreeBytes(reserve.readFreeBytes());
     }
 
     @Override

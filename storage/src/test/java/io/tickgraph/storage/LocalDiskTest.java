@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,23 @@ class LocalDiskTest {
             assertThrows(EOFException.class, () -> file.readBytes(8, tail));
         }
         assertEquals(List.of(), disk.listDirectory("a"));
+    }
+
+    @Test
+    void leavesReservedSpaceOfFileSystemFree() throws IOException {
+        var disk = new LocalDisk(directory, Long.MAX_VALUE, Long.MAX_VALUE);
+        assertEquals(0, disk.getFreeBytes());
+        assertThrows(IOException.class, () -> writeFile(disk, "file", new byte[1]));
+    }
+
+    @Test
+    void noticesThatAnotherProcessHasFilledTheFileSystem() throws IOException {
+        var freeBytes = new AtomicLong(1L << 30);
+        var reserve = new FileSystemReserve(freeBytes::get, 32 << 20);
+        reserve.checkAppend(1);
+        freeBytes.set(32 << 20);
+        reserve.checkAppend(1 << 20);
+        assertThrows(IOException.class, () -> reserve.checkAppend(1));
     }
 
     @Test

@@ -30,6 +30,9 @@ final class ArchiveMaintainer {
     /** A blob without a live holder for this long is taken as lost. */
     private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;
 
+    /** Of a longer interval between two checks, this process has observed only this much. */
+    private static final long MAX_CHECK_INTERVAL_NANOS = 2 * SECOND_NANOS;
+
     private static final long FAILURE_RETENTION_NANOS = 60 * SECOND_NANOS;
 
     /** After this time without a page of finished runs, the blobs of the other runs are repaired, and none is deleted. */
@@ -39,7 +42,11 @@ final class ArchiveMaintainer {
     private final BlobCatalog catalog;
     private final BlobReferences references;
     private final CatalogMaintainer runCatalog;
-    private Map<BlobRef, Long> missingSinceNanos = Map.of();
+
+    /** For how long this process has seen each blob missing. It outlasts pauses and terms of other leaders. */
+    private Map<BlobRef, Long> missingNanosByBlob = Map.of();
+
+    private long lastCheckNanos;
     private Map<Long, Long> failureNanosByRun = Map.of();
     private OptionalLong incompleteSinceNanos = OptionalLong.empty();
     private boolean isReading;
@@ -50,12 +57,11 @@ final class ArchiveMaintainer {
         this.runCatalog = runCatalog;
         this.services = services;
         this.catalog = catalog;
+        lastCheckNanos = services.environment().getNanos();
     }
 
     void maintainArchives(boolean isLeader) {
-        if (!isLeader) {
-            missingSinceNanos = Map.of();
-        } else if (!isReading) {
+        if (isLeader && !isReading) {
             isReading = true;
             services.commitLog().readLinearizable(state -> {
                 isReading = false;
@@ -87,14 +93,24 @@ final class ArchiveMaintainer {
                 busyNames,
                 claim -> claim.hasEnded(state),
                 isComplete);
-        Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
-        missingSinceNanos = catalog.listMissingBlobs().stream()
-                .collect(Collectors.toMap(Function.identity(), blob -> previous.getOrDefault(blob, nowNanos)));
+        updateMissingBlobs(nowNanos);
         state.runs()
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
         deleteObsoleteRecomputations(state, nowNanos);
         state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
+    }
+
+    /** Without any live worker, a missing blob says nothing about its holders. */
+    private void updateMissingBlobs(long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
+        lastCheckNanos = nowNanos;
+        if (!services.directory().getWorkers().isEmpty()) {
+            Map<BlobRef, Long> previous = missingNanosByBlob;
+            missingNanosByBlob = catalog.listMissingBlobs().stream()
+                    .collect(Collectors.toMap(
+                            Function.identity(), blob -> previous.getOrDefault(blob, -elapsedNanos) + elapsedNanos));
+        }
     }
 
     boolean needsRepair(RunBlobs run) {
@@ -185,7 +201,6 @@ final class ArchiveMaintainer {
     }
 
     boolean isLost(BlobRef blob) {
-        Long sinceNanos = missingSinceNanos.get(blob);
-        return sinceNanos != null && services.environment().getNanos() - sinceNanos > LOSS_TIMEOUT_NANOS;
+        return missingNanosByBlob.getOrDefault(blob, 0L) >= LOSS_TIMEOUT_NANOS;
     }
 }

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.raft.RatisCommitLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class ClusterGateway {
     private static final Duration READ_TIMEOUT = Duration.ofMillis(1500);
     private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_FENCED_ATTEMPTS = 16;
+    private static final long MIN_FREE_DISK_BYTES = 16L << 20;
 
     private final Executor eventLoop;
     private final ClusterService service;
@@ -54,7 +56,7 @@ final class ClusterGateway {
     }
 
     /**
-     * Proposes a command that must not take effect after a later change of {@code key}. Without that
+     * Proposes a command that adds a record, and must not take effect after a later change of {@code key}. Without that
      * fence, a request that a stopped coordinator held could undo what its client did after retrying elsewhere.
      *
      * @param clientSequence the fence that the client chose; without one, this method reads its own and retries
@@ -67,7 +69,26 @@ final class ClusterGateway {
             FenceKey key,
             Predicate<ClusterState> isApplied,
             Function<ClusterState, Command> createCommand) {
-        return proposeFenced(readState(), clientSequence, key, isApplied, createCommand);
+        return proposeFenced(readState(), clientSequence, key, isApplied, state -> {
+            checkDiskSpace(state);
+            return createCommand.apply(state);
+        });
+    }
+
+    /** Refuses a new run or graph while the disk may lack room for a snapshot of {@code state} and for deletions. */
+    void checkDiskSpace(ClusterState state) {
+        long requiredBytes = MIN_FREE_DISK_BYTES + state.estimateSizeBytes();
+        long freeBytes;
+        try {
+            freeBytes = service.getBlobNode().readFreeBytes();
+        } catch (IOException exception) {
+            throw new ServiceUnavailableResponse("Cannot measure this coordinator's disk: " + exception);
+        }
+        if (freeBytes < requiredBytes) {
+            throw new ServiceUnavailableResponse("This coordinator's disk has " + (freeBytes >> 20)
+                    + " MiB free, but its commit log needs " + (requiredBytes >> 20)
+                    + " MiB before it accepts a run or a graph. Delete runs or free disk space");
+        }
     }
 
     /**

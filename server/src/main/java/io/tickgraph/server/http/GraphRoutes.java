@@ -69,6 +69,7 @@ final class GraphRoutes {
                 state -> state.findGraph(graph.id()).isPresent(),
                 state -> {
                     checkCapacity(state, graph);
+                    cluster.checkDiskSpace(state);
                     blobs.replicateBlobs(graph.listBlobs());
                     return new Command.Fenced(
                             state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));

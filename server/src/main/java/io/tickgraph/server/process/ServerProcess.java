@@ -37,6 +37,9 @@ public final class ServerProcess {
     private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
+    /** What a worker leaves free of its file system, so that a coordinator on it can still commit the deletion of a run. */
+    private static final long COMMIT_LOG_RESERVE_BYTES = 32L << 20;
+
     private final ProcessOptions options;
     private final ClusterCredentials credentials;
     private final String role;
@@ -102,7 +105,10 @@ public final class ServerProcess {
                 options.dataDirectory().toAbsolutePath(),
                 Math.max(limits.memoryBytes(), 2 * jarHeapBytes)));
         var worker = new Worker(
-                runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), isolatingEngine, settings);
+                runtime,
+                new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes(), COMMIT_LOG_RESERVE_BYTES),
+                isolatingEngine,
+                settings);
         runtime.start(worker);
         return worker;
     }
