@@ -7,7 +7,7 @@
 **Cause.** A move was recognized only if the entry was otherwise unchanged.
 
 **Fix.** If a started vaccination has left its index, every changed vaccination that starts in a shared tick is refused. Still
-accepted: a new campaign inserted at the index of a started one, with the same `vaccine` and `to` and no smaller `count`, while
+accepted: a new campaign inserted at the index of a started one, with the same `start`, `vaccine` and `to` and no smaller `count`, while
 that one is both moved and edited. That looks exactly like editing the first and appending another.
 
 **Test.** `ForkRulesTest.refusesChangeThatCannotBeConverted`.

@@ -8,10 +8,10 @@ below 2.4e-10.
 **Cause.** The fix of [clamped infectivity](bug-infectivity-clamped-silently.md) rounded up only the tail of a drawn factor, whose
 mean is known.
 
-**Fix.** An attribute is taken to have the scale 1, or less if its `max` or a large `weight_scale` says so, and values far below
+**Fix.** An attribute is taken to have the scale 1, or less if its `max` or a [large multiplier](bug-infectivity-attribute-clamped-silently.md) says so, and values far below
 that are rounded up. The population's mean would be exact, but no shard knows it.
 
 **Test.** `EpidemicLimitsTest.roundsUpLowerTailOfInfectivityAttribute`.
 
-**Cost.** An attribute whose values are all below 2.4e-10, and that a susceptibility or edge weights offset, is rounded up without
-an error.
+**Cost.** An attribute whose values are all below 2.4e-10, and that edge weights, a schedule or a second attribute offset, is
+rounded up without an error.

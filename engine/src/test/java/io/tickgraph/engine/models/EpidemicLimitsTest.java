@@ -78,9 +78,11 @@ class EpidemicLimitsTest extends ModelTestBase {
             String seeds = "seeds=[{state='I', ids=[0]}]";
             ModelRun run = ModelRun.runModel(pair, 1, MODEL, infectivity, seeds, "transmissions.0.probability=1");
             assertArrayEquals(new long[] {1, 2}, run.getSeries("I"));
-            assertThrows(
-                    RuntimeException.class,
-                    () -> ModelRun.runModel(pair, 1, MODEL, infectivity, seeds, "weight_scale=1e9"));
+            for (String offset : List.of("weight_scale=1e9", "susceptibility=1e11", "layer_factors=[{factor=1e9}]")) {
+                var error = assertThrows(
+                        RuntimeException.class, () -> ModelRun.runModel(pair, 1, MODEL, infectivity, seeds, offset));
+                assertTrue(error.toString().contains("expected 0 or 2.4e-10..4.2e9"), error.toString());
+            }
         }
     }
 

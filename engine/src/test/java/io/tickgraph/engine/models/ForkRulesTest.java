@@ -52,6 +52,7 @@ class ForkRulesTest extends ModelTestBase {
             interventions=[{type='vaccination', efficacy=0.5}] | interventions.0.count=10 | this vaccination has started
             interventions=[{type='closure'}, {type='vaccination', efficacy=1, count=9}] | interventions=[{type='vaccination', efficacy=1, count=9}] | move it from index 1
             interventions=[{type='closure'}, {type='vaccination', efficacy=1, count=9, end=20}] | interventions=[{type='vaccination', efficacy=1, count=9, end=30}] | could be the started vaccination of index 1
+            interventions=[{type='closure'}, {type='vaccination', efficacy=1, count=9, end=20}, {type='vaccination', efficacy=1, count=9, start=45}] | interventions=[{type='vaccination', efficacy=1, count=9, end=30}, {type='vaccination', efficacy=1, count=9, start=45}] | could be the started vaccination of index 1
             interventions=[{type='vaccination', from='S', to='V', doses_per_day=5}] | interventions.0.from='V'; interventions.0.to='R' | cannot change its 'to'
             immunity=[{source='a', protection=1}]; interventions=[{type='vaccination', vaccine='a'}] | immunity.0.source=['a', 'b']; interventions.0.vaccine='b' | cannot change its 'vaccine'
             seeds.1={state='I', tick=8, ids=[1]} | seeds.1.tick=18 | cannot move or replace the parent's seed of tick 8
@@ -81,6 +82,7 @@ class ForkRulesTest extends ModelTestBase {
             susceptibility=[NARROW, GAMMA] | susceptibility=[GAMMA, NARROW] | susceptibility=[NARROW, GAMMA] | ``
             WAITING | interventions.0.start=20 | WAITING | interventions.0.end=10; interventions.1={type='isolation', states='I', duration=3, cases_per_day=1000, start=20, probability=1}
             CAMPAIGN | interventions.0.end=10; interventions.0.count=1 | CAMPAIGN | interventions=[]
+            CAMPAIGN; interventions.1={type='vaccination', efficacy=1, count=9} | CAMPAIGN; interventions.0.end=99 | CAMPAIGN; interventions.1={type='vaccination', efficacy=1, count=9} | interventions.1.end=10
             `` | transmissions.1={from='S', to='E', contact='V', probability=0.2} | `` | ``
             `` | seeds=[] | `` | ``
             """)

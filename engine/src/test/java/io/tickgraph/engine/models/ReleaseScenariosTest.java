@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,7 +34,17 @@ final class ReleaseScenariosTest {
     private static final int NEW_RUN_INTERVAL = 3;
 
     /** A new run of these does not count the tests, doses or isolations of people who die in the same tick. */
-    private static final Set<Integer> IDS_WITH_CORRECTED_COUNTERS = Set.of(39, 54, 66, 69, 108);
+    private static final Map<Integer, String> CORRECTED_COUNTER_HASHES_BY_ID = Map.of(
+            39,
+            "c6eadb2ae4aa1a39",
+            54,
+            "21b10ab266b68b78",
+            66,
+            "75aa37c765e50894",
+            69,
+            "59e4c01b78ea21ba",
+            108,
+            "2f146c07bfe5e437");
 
     private static final Map<Integer, String> NEW_RUN_REFUSALS_BY_ID =
             Map.of(204, "'repeat = true'", 1002, "cannot add the contact states");
@@ -71,8 +80,11 @@ final class ReleaseScenariosTest {
         } else if (scenario.id() % NEW_RUN_INTERVAL == 0) {
             RunHashes hashes = scenario.computeHashes(scenario.parseAsNewRuns(), directory);
             assertHashes(row, scenario, hashes, Kind.DIGESTS, Kind.TABLES);
-            if (!IDS_WITH_CORRECTED_COUNTERS.contains(scenario.id())) {
+            String correctedHash = CORRECTED_COUNTER_HASHES_BY_ID.get(scenario.id());
+            if (correctedHash == null) {
                 assertHashes(row, scenario, hashes, Kind.COUNTERS);
+            } else {
+                assertEquals(correctedHash, hashes.formatHash(Kind.COUNTERS));
             }
         }
     }

@@ -75,7 +75,11 @@ public final class EpidemicModel implements Model {
                 types.detailed(),
                 sendsDetailed,
                 infectivity,
-                InfectivityRange.createRange(stage, infectivity),
+                InfectivityRange.createRange(
+                        stage,
+                        infectivity,
+                        trial.susceptibility(),
+                        ContactStrength.parseStrength(stage, builder.getGraph())),
                 variants,
                 Columns.tabulateFlags(disease.states().size(), table::isSusceptible),
                 Columns.tabulateFlags(disease.states().size(), table::isContagious));

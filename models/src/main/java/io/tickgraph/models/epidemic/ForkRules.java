@@ -170,7 +170,8 @@ record ForkRules(Stage stage, Stage parent) {
                         entry, "move it from index " + other.index() + ", which identifies its people");
             }
             if (entry.parseTicks().firstTick() <= getForkTick()
-                    && isRemoved(other)
+                    && listStartedVersions(entry).isEmpty()
+                    && !keepsIndex(other)
                     && !DoseRecords.allowsRepeat(other.table())
                     && !listStartedVersions(other).isEmpty()) {
                 throw table.createError("this could be the started vaccination of index " + other.index()
@@ -180,10 +181,13 @@ record ForkRules(Stage stage, Stage parent) {
         }
     }
 
-    /** Returns whether the fork has no vaccination at the index of the parent's {@code entry}. */
-    private boolean isRemoved(InterventionEntry entry) {
+    /** Returns whether the fork's vaccination at the index of the parent's {@code entry} has its start, or has ended. */
+    private boolean keepsIndex(InterventionEntry entry) {
         return InterventionEntry.listEntries(stage, "vaccination").stream()
-                .noneMatch(other -> other.index() == entry.index());
+                .filter(other -> other.index() == entry.index())
+                .map(InterventionEntry::parseTicks)
+                .anyMatch(ticks ->
+                        ticks.firstTick() == entry.parseTicks().firstTick() || ticks.lastTick() <= getForkTick());
     }
 
     private static boolean hasEqualEntry(Stage other, InterventionEntry entry) {

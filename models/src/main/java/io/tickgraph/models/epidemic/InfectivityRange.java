@@ -2,18 +2,23 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.VertexBlock;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the product of {@code infectivity} and one of {@code transmissibilities} within what an {@link ExposureFormat} holds. */
-record InfectivityRange(PersonFactor infectivity, double[] transmissibilities) {
+record InfectivityRange(PersonFactor infectivity, double[] transmissibilities, double otherScale) {
     /** Returns null if every product is 1, or if the run was stored with clamped products. */
-    static @Nullable InfectivityRange createRange(Stage stage, PersonFactor infectivity) {
+    static @Nullable InfectivityRange createRange(
+            Stage stage, PersonFactor infectivity, PersonFactor susceptibility, ContactStrength strength) {
         double[] transmissibilities = stage.model().get("variants").asList().stream()
                 .mapToDouble(variant -> Parameters.parseMultiplier(variant.get("transmissibility")))
                 .toArray();
         return stage.hasFourthVersion() && ExposureFormat.hasSource(stage)
                 ? new InfectivityRange(
-                        infectivity, transmissibilities.length == 0 ? new double[] {1} : transmissibilities)
+                        infectivity,
+                        transmissibilities.length == 0 ? new double[] {1} : transmissibilities,
+                        susceptibility.getScale()
+                                * Arrays.stream(strength.layerFactors()).max().orElse(1))
                 : null;
     }
 
@@ -34,7 +39,7 @@ record InfectivityRange(PersonFactor infectivity, double[] transmissibilities) {
             return product;
         }
         if (product < ExposureFormat.MIN_INFECTIVITY
-                && infectivity.getResolution(block.getVertex(row)) * transmissibilities[variant]
+                && infectivity.getResolution(block.getVertex(row), otherScale) * transmissibilities[variant]
                         >= ExposureFormat.MIN_INFECTIVITY) {
             return ExposureFormat.MIN_INFECTIVITY;
         }

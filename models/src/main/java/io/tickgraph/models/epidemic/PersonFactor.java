@@ -28,8 +28,17 @@ interface PersonFactor {
 
     double getMaxValue();
 
-    /** Returns the smallest value that a signal must distinguish from 0: for a drawn factor, a fraction of its mean. */
-    default double getResolution(VertexState person) {
+    /** Returns the largest value that the scenario itself suggests. */
+    default double getScale() {
+        return getMaxValue();
+    }
+
+    /**
+     * Returns the smallest value that a signal must distinguish from 0: for a drawn factor, a fraction of its mean.
+     *
+     * @param otherScale the scale of the hazard's other multipliers, which may offset small values
+     */
+    default double getResolution(VertexState person, double otherScale) {
         return getValue(person);
     }
 
@@ -132,7 +141,7 @@ interface PersonFactor {
         }
 
         @Override
-        public double getResolution(VertexState person) {
+        public double getResolution(VertexState person, double otherScale) {
             return mean * RELATIVE_RESOLUTION;
         }
 
@@ -152,19 +161,22 @@ interface PersonFactor {
         }
     }
 
-    /** {@code scale} is a typical value, judging by {@code max} and by a {@code weight_scale} that may offset small values */
-    record FromAttribute(VertexAttribute attribute, double max, double scale) implements PersonFactor {
+    record FromAttribute(VertexAttribute attribute, double max) implements PersonFactor {
         private static FromAttribute parseFactor(Parameter table, Stage stage) {
             VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), stage.attributes());
             Attributes.checkNumeric(table.get("attribute"), attribute);
-            double max = table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER);
-            double weightScale = Parameters.parseMultiplier(stage.model().get("weight_scale"));
-            return new FromAttribute(attribute, max, Math.min(max, 1 / Math.max(1, weightScale)));
+            return new FromAttribute(
+                    attribute, table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER));
         }
 
         @Override
-        public double getResolution(VertexState person) {
-            return Math.max(getValue(person), scale * Drawn.RELATIVE_RESOLUTION);
+        public double getScale() {
+            return max < Parameters.MAX_MULTIPLIER ? max : 1;
+        }
+
+        @Override
+        public double getResolution(VertexState person, double otherScale) {
+            return Math.max(getValue(person), Math.min(max, 1 / Math.max(1, otherScale)) * Drawn.RELATIVE_RESOLUTION);
         }
 
         @Override
@@ -192,8 +204,13 @@ interface PersonFactor {
         }
 
         @Override
-        public double getResolution(VertexState person) {
-            return left.getResolution(person) * right.getResolution(person);
+        public double getScale() {
+            return left.getScale() * right.getScale();
+        }
+
+        @Override
+        public double getResolution(VertexState person, double otherScale) {
+            return left.getResolution(person, otherScale) * right.getResolution(person, otherScale);
         }
 
         @Override
