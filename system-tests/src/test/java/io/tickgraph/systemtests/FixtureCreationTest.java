@@ -34,6 +34,9 @@ class FixtureCreationTest extends SystemTestBase {
     private static final List<String> PROCESS_NAMES = List.of("coordinator-1", "worker-1");
     private static final int SNAPSHOT_TICK = 10;
 
+    /** Keeps a run's shards awake after its epidemic has ended. */
+    private static final String DAILY_SEED = "model.seeds.1={tick=41, every=1, state='E', among='S', count=1}";
+
     private final List<StoredRun> storedRuns = new ArrayList<>();
     private final Map<Long, Workload> pausedWorkloads = new LinkedHashMap<>();
     private Path fixture;
@@ -59,6 +62,10 @@ class FixtureCreationTest extends SystemTestBase {
         while (!hasFile("coordinator-1", "snapshot.")) {
             cluster.getClient().cancelRun(parentId);
         }
+        // An interpreted worker keeps the histories of the unfinished runs short.
+        cluster.killProcesses(List.of("worker-1"));
+        cli.addJavaOption("-Xint");
+        cluster.startProcesses(List.of("worker-1"));
         interruptRuns(forkId, largeRunId);
         writeArchive();
     }
@@ -114,22 +121,25 @@ class FixtureCreationTest extends SystemTestBase {
                 String closure = "model.interventions.2={type='closure', factor=0.5}";
                 storeResults(completeFork(runId, closure), Kind.COMPLETED, 40, weighted);
             }
-            Workload unfinished = workload.withOverrides(UNREACHABLE_TICK_COUNT);
-            pausedWorkloads.put(
-                    workload.equals(realistic)
-                            ? startPaused("fork", runId, "--tick", 40, "--set", UNREACHABLE_TICK_COUNT)
-                            : startPaused("run", unfinished.listArguments(), "--detach"),
-                    unfinished);
+            if (workload.equals(realistic)) {
+                Workload unfinished = workload.withOverrides(UNREACHABLE_TICK_COUNT, DAILY_SEED);
+                pausedWorkloads.put(
+                        startPaused("fork", runId, "--tick", 40, "--set", UNREACHABLE_TICK_COUNT, "--set", DAILY_SEED),
+                        unfinished);
+            } else if (workload.equals(covid)) { // The worker has slots for four runs.
+                Workload unfinished = workload.withOverrides(UNREACHABLE_TICK_COUNT);
+                pausedWorkloads.put(startPaused("run", unfinished.listArguments(), "--detach"), unfinished);
+            }
         }
 
-        long affectedId = completeRun(covid.withOverrides(
+        long campaignsId = completeRun(covid.withOverrides(
                 "ticks=40",
                 "snapshot_ticks=[" + SNAPSHOT_TICK + "]",
                 "model.seeds.2={state='R', fraction=0.2}",
-                "model.seeds.3={tick=5, state='E', from='S', count=20}",
+                "model.seeds.3={tick=5, state='E', among='S', count=20}",
                 "model.interventions.5={type='vaccination', vaccine='mrna', start=30, from='S', doses_per_day=5}"));
-        storeResults(affectedId, Kind.AFFECTED, SNAPSHOT_TICK, weighted);
-        storeResults(completeFork(affectedId, "seed=43"), Kind.AFFECTED, 40, weighted);
+        storeResults(campaignsId, Kind.COMPLETED, SNAPSHOT_TICK, weighted);
+        storeResults(completeFork(campaignsId, "seed=43"), Kind.COMPLETED, 40, weighted);
     }
 
     private long startLargeStateRun() throws Exception {
@@ -166,7 +176,7 @@ class FixtureCreationTest extends SystemTestBase {
                 return getCheckpointTick(runId) > 50;
             });
         }
-        advanceRun(largeRunId);
+        runIds.add(largeRunId);
         List<Integer> ticks = new ArrayList<>();
         for (long runId : runIds) {
             ticks.add(cluster.getClient().setPaused(runId, false).committedTick());

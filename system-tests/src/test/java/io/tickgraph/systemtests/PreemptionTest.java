@@ -1,10 +1,14 @@
 package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.RunEstimate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** P6: a run stops another only by priority, and the other then continues with the same results. */
@@ -35,5 +39,19 @@ class PreemptionTest extends SystemTestBase {
         assertEquals(
                 "Pre-empted for run " + second.id(),
                 first.getEvents("preemption").getFirst().detail());
+    }
+
+    /** {@code system-tests/create-preemption-fixture} wrote the fixture. */
+    @Test
+    void runThatAnEarlierVersionPreemptedResumes() throws Exception {
+        Path fixture = startFixture(CompatibilityTest.FIXTURE_DIRECTORY.resolve("preemption-6347b605.zip"));
+        cluster.getClient().cancelRun(2);
+        TestRun run =
+                observeRun("1", new Workload(fixture.resolve("scenario.toml"), fixture.resolve("graph"), List.of()));
+
+        assertTrue(run.getCommittedTick() >= Integer.parseInt(Files.readString(fixture.resolve("committed-tick"))));
+        assertRunContinues(run);
+        assertEquals(
+                "Pre-empted for run 2", run.getEvents("preemption").getFirst().detail());
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Verifies the result directories that each release wrote in {@code system-tests/create-results-fixture}. */
 class StoredResultsTest extends SystemTestBase {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "6347b605"})
     void comparesEveryTable(String release) throws Exception {
         Path results = extractResults(release, "plain");
         assertMatches(
@@ -49,6 +49,14 @@ class StoredResultsTest extends SystemTestBase {
         assertMatches(
                 "0.1.0 did not record a fork's parent",
                 verifyResults(extractResults("0.1.0", "fork"), 1).stderr());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fork", "jar"})
+    void confirmsResultsOfFormatVersionThree(String name) throws Exception {
+        assertMatches(
+                "0\\.\\.\\d+: .*ticks.csv",
+                verifyResults(extractResults("6347b605", name), 0).stdout());
     }
 
     private Path extractResults(String release, String name) throws Exception {
