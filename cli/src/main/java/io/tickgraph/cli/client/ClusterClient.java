@@ -135,7 +135,8 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Registers a graph. Throws {@link MissingBlobException} unless the cluster holds all of its shards. */
     public GraphStatus registerGraph(GraphManifest manifest) throws IOException {
-        return postJson(GRAPHS_PATH, manifest.toJson(), GraphStatus.class);
+        return Endpoint.parseJson(
+                sendFenced("POST", GRAPHS_PATH, BodyPublishers.ofString(manifest.toJson())), GraphStatus.class);
     }
 
     /** Has the workers generate a graph. The caller repeats the call until the result has shards or failures. */

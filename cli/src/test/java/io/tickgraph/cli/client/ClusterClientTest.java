@@ -172,6 +172,22 @@ class ClusterClientTest {
     }
 
     @Test
+    void registersGraphWithCurrentSequence(@TempDir Path directory) throws IOException {
+        new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory);
+        List<String> registrations = new CopyOnWriteArrayList<>();
+        String url = startServer(exchange -> {
+            if (exchange.getRequestMethod().equals("POST")) {
+                registrations.add(exchange.getRequestURI().toString());
+            }
+            sendResponse(exchange, 200, "{\"sequence\": 5}");
+        });
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            client.registerGraph(GraphDirectory.readManifest(directory));
+        }
+        assertEquals("/api/v1/graphs?sequence=5", registrations.getFirst());
+    }
+
+    @Test
     void repeatsCorruptDownload(@TempDir Path directory) throws IOException {
         var requestCount = new AtomicInteger();
         String url = startServer(exchange ->
