@@ -1,6 +1,7 @@
 # Journal
 
-One file per design decision, with its options, measurements and wrong guesses. [docs/](../docs) describes the current product.
+One file per design decision, with its options, measurements and wrong guesses, and one per [bug](bugs.md). [docs/](../docs)
+describes the current product.
 
 ## Measurements
 

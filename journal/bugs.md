@@ -1,0 +1,178 @@
+# Bugs
+
+One file per bug. The [README](../README.md#known-issues) lists the open ones, and [leads](leads.md) what nobody has tried yet.
+
+- [An abandoned resumption undid a later pause](bug-abandoned-resume-undoes-pause.md)
+- [`--adjacent-only` dropped edges of a small graph](bug-adjacent-only-loses-edges.md)
+- [A backfilled run starved all but the first run that it overtook](bug-backfilled-run-starves-second-run.md)
+- [Processes listened on all interfaces on Debian](bug-binds-all-interfaces.md)
+- [A flipped bit was taken for a torn write](bug-bit-flip-truncates-commit-log.md)
+- [A block that skips additions of 0 failed a correct jar](bug-block-skips-zero-additions.md)
+- [`cluster bootstrap` started a new history beside exchanged data directories](bug-bootstrap-ignores-foreign-log.md)
+- [A pause during the first election left a new cluster without a leader](bug-bootstrap-never-elects-after-pause.md)
+- [A failed `cluster bootstrap` could not be repeated](bug-bootstrap-not-repeatable.md)
+- [The terms of a setup round ended the worker](bug-census-exhausts-worker-heap.md)
+- [`check` reported a violation in a correct fork](bug-check-reports-false-violation-in-fork.md)
+- [A classifier failed between two active ticks](bug-classifier-called-while-inactive.md)
+- [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
+- [A prose comment was taken for the header](bug-comment-words-as-header.md)
+- [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
+- [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
+- [Two workers with one name replaced each other without end](bug-container-workers-share-name.md)
+- [A copy of a local cluster answered the clients of its original](bug-copied-cluster-answers-for-original.md)
+- [A copied sweep deleted the original's runs](bug-copied-sweep-deletes-original-runs.md)
+- [Each attempt to open a corrupt log leaked 16 MiB](bug-corrupt-log-leaks-direct-memory.md)
+- [A crash during a snapshot's installation left a log that could not be opened](bug-crash-during-snapshot-install.md)
+- [A crash while Ratis truncated a closed segment left a log that could not be opened](bug-crash-during-truncation.md)
+- [A damaged start-up cache stopped a process for good](bug-damaged-startup-cache-stops-process.md)
+- [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
+- [A deferred update that adds 0 failed a correct jar](bug-deferred-update-adds-zero.md)
+- [A replaced payload failed a correct jar](bug-deferred-update-replaces-broadcast.md)
+- [A partition of a Delta Lake table was imported with its deleted rows](bug-delta-partition-accepted.md)
+- [A derived random stream drew the declared one's values](bug-derived-stream-key-ignored.md)
+- [A run that could never start discarded a higher run's state without end](bug-disk-stalled-run-discards-higher-run.md)
+- [A drain that left two machines never returned](bug-drain-hangs-below-three-machines.md)
+- [A pre-empted run held a drain](bug-drain-hangs-on-preempted-run.md)
+- [A drain returned while the worker had the only copies](bug-drain-returns-with-only-copies.md)
+- [A drain within one of two machines never returned](bug-drain-small-cluster.md)
+- [The working directory's name changed the edges](bug-enclosing-directory-as-edge-column.md)
+- [An export waited for a machine that had been drained](bug-export-after-shrink.md)
+- [A position was taken for a column's name](bug-export-categorical-position.md)
+- [Entries whose fsync had failed were later counted as durable](bug-failed-fsync-then-power-loss.md)
+- [A failed sweep left tables of two studies](bug-failed-sweep-leaves-mixed-tables.md)
+- [Read errors on one worker failed a run](bug-flaky-reads-fail-run.md)
+- [A fork changed a table's period or added dates](bug-fork-changes-table-columns.md)
+- [A fork changed a derived column's shared rows](bug-fork-derived-level-to-events.md)
+- [A fork redrew everyone's susceptibility](bug-fork-factor-order-redraws-susceptibility.md)
+- [A fork's first checkpoints ignored the budget](bug-fork-import-exceeds-checkpoint-budget.md)
+- [A fork isolated cases of 50 ticks earlier](bug-fork-isolates-stale-waiting-cases.md)
+- [A moved and edited vaccination exceeded its count](bug-fork-moved-and-edited-vaccination-exceeds-count.md)
+- [A seed that a fork moved acted twice](bug-fork-moves-earlier-seed.md)
+- [A fork's new contact state acted one tick late](bug-fork-new-contact-state-late.md)
+- [A new target was ignored beside a parallel transition](bug-fork-new-target-ignored-beside-parallel-transition.md)
+- [A fork dropped overrides within a referenced file](bug-fork-override-in-file-ignored.md)
+- [A fork recounted the cases of shared ticks](bug-fork-recounts-cases-of-shared-ticks.md)
+- [A fork read a gauge's changes as events](bug-fork-redefines-gauge-as-events.md)
+- [A fork made recovered people susceptible without their immunity](bug-fork-reinfection-without-immunity.md)
+- [A fork that replaced first doses by second doses gave none](bug-fork-replaced-to-campaign-gives-no-doses.md)
+- [A fork's request id ignored the parent](bug-fork-request-id-ignores-parent.md)
+- [A repeated fork got 404 after its parent's deletion](bug-fork-retry-after-parent-deletion.md)
+- [A vaccination whose index went to a later campaign exceeded its count](bug-fork-shifted-campaigns-exceed-count.md)
+- [A fork's `ticks_per_day` turned birthdays into deaths](bug-fork-ticks-per-day-kills-everyone.md)
+- [A fork gave drawn transitions other targets](bug-fork-transition-index-changes-outcome.md)
+- [A fork vaccinated more people than `count`](bug-fork-vaccination-exceeds-count.md)
+- [A full disk stopped the commit log, and so every deletion](bug-full-disk-blocks-deletion.md)
+- [Graph manifests did not count toward the commit log's limit](bug-graph-manifests-outside-state-limit.md)
+- [The upload that repaired a graph was confirmed without copies](bug-graph-reupload-confirmed-without-copies.md)
+- [A Graphalytics graph in parts lost its direction](bug-graphalytics-parts-lose-direction.md)
+- [`--people` hid the vertices of `NAME.v`](bug-graphalytics-people-drops-vertices.md)
+- [A group column's function was ignored](bug-group-column-function-ignored.md)
+- [A header cell with a line break was refused](bug-header-with-line-break.md)
+- [A run that could never continue pre-empted all lower runs without end](bug-heap-stalled-run-preempts-others.md)
+- [Immunity through a seed into a susceptible state was refused](bug-immunity-through-seed-refused.md)
+- [A tiny infectivity attribute that a susceptibility offset was rounded up](bug-infectivity-attribute-clamped-silently.md)
+- [The lower tail of an infectivity attribute failed the run](bug-infectivity-attribute-tail-fails-run.md)
+- [Extreme infectivities were clamped](bug-infectivity-clamped-silently.md)
+- [A kill during a graph's replacement left neither graph](bug-interrupted-replacement-destroys-graph.md)
+- [The common pool changed a jar's results](bug-jar-common-pool-differs.md)
+- [A jar's output preceded the run id](bug-jar-print-corrupts-run-id.md)
+- [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
+- [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)
+- [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
+- [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
+- [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)
+- [Commands executed a stranger's jar unasked](bug-known-k19-verify-executes-jar.md)
+- [A flipped bit in a graph copy committed wrong ticks](bug-known-k2-graph-copy-flip.md)
+- [Both executions agreed on a value in static state](bug-known-k4-static-state-agrees.md)
+- [A block that depends on other rows completed with wrong results](bug-known-k5-block-depends-on-other-rows.md)
+- [A wrong deferral served wrong ticks](bug-known-k5-wrong-defer-declaration.md)
+- [One mistyped id turned all ids into text](bug-known-k6-mistyped-id.md)
+- [The pandas header `0,1` was read as an edge](bug-known-k6-pandas-header.md)
+- [A misspelled key of a referenced file was ignored](bug-known-k6-referenced-key.md)
+- [A resumed sweep reused damaged or foreign results](bug-known-k7-sweep-reuses-damaged-parquet.md)
+- [Large ended runs block their owner's submissions (open)](bug-large-finished-runs-block-submissions.md)
+- [A run with a large shard stayed paused although it fitted](bug-large-shard-fragmentation.md)
+- [With `--header`, the header of a later part became an edge](bug-later-part-header-imported-as-edge.md)
+- [Short pauses of the leader postponed repairs without limit](bug-leader-pauses-postpone-output-repair.md)
+- [No run started while the leader was cut off from the workers](bug-leader-without-workers-starts-nothing.md)
+- [A life table's last row ignored its `n`](bug-life-table-last-row-ignores-n.md)
+- [Rows with a localized spreadsheet error were dropped as comments](bug-localized-error-row-dropped.md)
+- [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)
+- [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
+- [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
+- [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
+- [One code became the labels `1` and `1.0`](bug-numeric-label-split-across-parts.md)
+- [A run paused for good when its only machine was replaced](bug-one-machine-replaced.md)
+- [A run that preceded the only worker's heartbeat never started](bug-one-machine-submit-before-worker.md)
+- [A coordinator that could not reach the commit log kept its runs](bug-one-way-partition-freezes-run.md)
+- [The recovery from outdated coordinators halted on a worker's witness](bug-outdated-procedure-halts-on-worker-witness.md)
+- [Processes executed the previous build from the start-up cache](bug-outdated-startup-cache-used.md)
+- [Results replaced a user's file](bug-output-overwrites-input-file.md)
+- [Overlapping repairs deleted output rows](bug-overlapping-output-repairs-drop-rows.md)
+- [The header `sender,recipient,0` became an edge](bug-pandas-count-header-as-edge.md)
+- [Parquet durations arrived in their storage unit](bug-parquet-duration-raw-units.md)
+- [Sources in a pandas index reversed all edges](bug-parquet-index-reverses-edges.md)
+- [The manifest listed a column that the Parquet file lacked](bug-parquet-names-differ-from-manifest.md)
+- [A pandas range index of ids was missed](bug-parquet-range-index-misread.md)
+- [Unnamed index levels reversed all edges](bug-parquet-unnamed-multiindex-reverses-edges.md)
+- [A part that ended after its comments was accepted](bug-part-truncated-to-comments-accepted.md)
+- [`--partition-by` split a value needlessly](bug-partition-by-splits-needlessly.md)
+- [A part with reordered columns had its edges reversed](bug-parts-column-order-reverses-edges.md)
+- [A run that only an idle cluster admitted waited behind any paused run](bug-paused-run-blocks-queue.md)
+- [A run was paused on disks with 1.9 times its estimate](bug-paused-with-twice-the-estimated-disk.md)
+- [An ignored column of people was not reported](bug-people-first-column-dropped-silently.md)
+- [The Python client deadlocked on a command's stdout](bug-python-deadlocks-on-stdout.md)
+- [Python raised the base exception in an outage](bug-python-outage-wrong-exception.md)
+- [`read_table` silently omitted committed ticks](bug-python-table-silently-truncated.md)
+- [`read_ticks` lacked the counters that a fork adds](bug-python-ticks-lack-fork-counters.md)
+- [One rack held every copy of a graph file](bug-rack-holds-all-graph-copies.md)
+- [A run on a busy cluster had all replicas in one rack](bug-rack-run-placed-in-one-rack.md)
+- [A threshold by group ended every coordinator](bug-regional-threshold-kills-coordinators.md)
+- [An oversized commit was retried forever](bug-regional-threshold-never-commits.md)
+- [A repeated vaccine was given in every tick](bug-repeated-vaccine-doses-every-tick.md)
+- [A requested snapshot of the final tick was dropped](bug-requested-final-snapshot-evicted.md)
+- [After a restart, a run committed on one machine of three](bug-restart-commits-on-one-machine.md)
+- [A restarted coordinator exhausted the leader's heap](bug-restart-with-large-log-ends-leader.md)
+- [A repeated request id returned an earlier release's results](bug-resubmission-returns-uncorrected-run.md)
+- [The stored rows of a cancelled run on full disks could not be read](bug-results-hang-after-cancel.md)
+- [`verify = "replay"` continued a sampled run](bug-resume-keeps-sampled-verify.md)
+- [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
+- [An outdated log grew past the sequence that a worker had seen](bug-rollback-guard-counts-own-proposals.md)
+- [Ids rounded to six digits merged people](bug-rounded-ids-merged.md)
+- [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
+- [`run --output` gave up in an outage after the run](bug-run-output-exits-in-outage.md)
+- [Samples refused two documented date forms](bug-samples-refuse-documented-dates.md)
+- [A schedule's weekdays had to be lower case](bug-schedule-weekday-letter-case.md)
+- [Seeded recovered people had no immunity](bug-seed-immunity-without-path.md)
+- [A seed of an exposed person was no case in `rt`](bug-seed-missing-from-rt.md)
+- [A later seed changed earlier ticks](bug-seed-position-changes-earlier-ticks.md)
+- [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
+- [Split parts with names as ids could not be imported](bug-split-parts-with-names.md)
+- [A delayed deletion removed a graph that was registered later](bug-stale-delete-removes-registered-graph.md)
+- [`cluster start` through another path broke a running cluster](bug-start-through-other-path-breaks-cluster.md)
+- [A state file of another run remained beside new results](bug-state-file-of-other-run-remains.md)
+- [Commands exited with 0 without their output](bug-stdout-write-error-exits-zero.md)
+- [A stopped non-voter kept history in the commit log](bug-stopped-non-voter-pauses-run.md)
+- [A copy of a part doubled its edges](bug-stray-part-doubles-edges.md)
+- [A sweep's charts invented and omitted ticks](bug-sweep-chart-pads-with-zero.md)
+- [`--delete-runs` deleted a user's graph](bug-sweep-deletes-users-graph.md)
+- [A sweep's file override discarded a grid value](bug-sweep-file-discards-grid-key.md)
+- [A sweep forked on the wrong date](bug-sweep-fork-date-uses-base-calendar.md)
+- [A scenario replaced the value in a sweep's label](bug-sweep-label-replaced-by-scenario.md)
+- [A merged table had two columns of one name](bug-sweep-merged-table-repeats-column.md)
+- [A sweep on a graph with many labels exhausted a coordinator's heap](bug-sweep-on-many-labels-kills-coordinator.md)
+- [A sweep reported another run's results under a row's label](bug-sweep-reuses-other-runs-directory.md)
+- [A sweep took a full disk for an outage](bug-sweep-waits-on-full-disk.md)
+- [A truncated part among several SNAP files was accepted](bug-truncated-part-accepted.md)
+- [Long decimals and corrupt pages of Parquet files were misread](bug-u1-parquet-misread.md)
+- [A replaced vaccine inherited another's dose records](bug-U2.md)
+- [A replicate without events peaked in tick 0](bug-U3.md)
+- [Thousands of `count` seeds ended a worker](bug-u4-count-seeds-end-worker.md)
+- [A stalled fsync ended a coordinator](bug-u7-stalled-disk-ends-coordinator.md)
+- [Intact blob files were deleted because they could not be opened](bug-unreadable-last-copies-deleted.md)
+- [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
+- [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
+- [A run with `verify = "all"` that fitted was paused for good](bug-verify-all-standby-placement.md)
+- [`verify` passed a directory that had lost a state file](bug-verify-passes-without-state-file.md)
+- [A wake scale saw the result of an early update](bug-wake-scale-after-early-update.md)
+- [`--weight-scale` was ignored without a weight column](bug-weight-scale-ignored.md)

@@ -1,0 +1,58 @@
+# Leads
+
+Suspicions from the independent tests, by models, and from the fixes. None has been reproduced with a script unless it says so.
+Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
+
+## Storage and coordinators
+
+- A failed run's output parts are not recomputed, so their placement across racks matters more than for other runs.
+  `BlobCollector.trimSurplus` could reduce copies in several racks to one rack.
+- `ShardFaults` drops a replica's checkpoint after one transient `IOException`, which is a loss for a run that cannot be recomputed.
+- `ArchiveMaintainer.findOutputRepair` starts nothing while the run has another recomputation, so continuous exports postpone a repair.
+- A restarted coordinator fetches the state again and again if over 4,096 batches or 16 MiB are committed during each transfer.
+- Ratis computes a received snapshot's MD5 from memory, so silent corruption on disk is noticed only after the log was purged.
+- A replaced coordinator whose old machine boots again takes the vote at its replacement's next restart. Seen once.
+- `cluster init` names non-voters by position, so removing the first renames the others while they run.
+- A first `cluster start` that is killed before it stores `bootstrapped` leaves a cluster for which a later start may create a new log.
+- Slurm: the loss of one of the first four nodes before `bootstrap`, or one failed `status`, ends the job.
+
+## Runs
+
+- With 4,096 densely connected shards a frontier has about 2 MB, so a commit with several snapshots could exceed `MAX_COMMAND_BYTES`.
+- `RunUpdates.applyDiscard` counts pre-emptions at one tick toward the 21 corrupt attempts, and `applyFault` takes a second fault
+  on another shard for a recurrence.
+- An export or repair of a live run that holds over half of the memory seems to wait until the run ends.
+- After a restart of its coordinator without workers, a run stays `RUNNING` for longer than one second. A `COMPLETED` run shows a
+  pause reason while it stores its final snapshot.
+- SIGTERM could count as a jar's second crash, because `JarSupervisor.close` kills children just before the event loop stops.
+- A jar's process takes its graph checksum from the bytes that it receives, so a flip during that transfer is missed.
+- `GroupColumn` with a category attribute and its own function does not check the label index.
+- The scheduler cannot see that a memory stall is due to the heap, so each lower run may be suspended once in vain.
+- A run whose estimate exceeds the disks can pause although two copies would fit.
+
+## Forks and sweeps
+
+- A stored run with `repeat = true` and `vaccine`, or with an unknown key in a range, probably cannot be forked or extended.
+- A fork that replaces a started campaign by one of higher `efficacy` may give its recipients no dose.
+- A table that one fork removes and the next adds again has rows of 0 for the ticks between. Seen once.
+- A threshold sweep validates its forks at tick 0, so one may be refused only after the parents have run.
+- `.sweep-id` is bound to an inode number, which a snapshot clone shares.
+- `--delete-runs` may delete a merged graph that a concurrent sweep, or a later upload by the user, needs.
+
+## Clients and the importer
+
+- A live coordinator that never answers one request is waited for without limit. An outage during `run`'s upload ends it after
+  `--retry-timeout`.
+- `check` counts status 500 and 424 of `/ticks` as unanswered, ignores counters that the reference lacks, and reads a missing one as 0.
+- A repeated JSON key and an unknown query parameter are accepted. Seen once.
+- `export` into another run's results directory is not refused.
+- Python's `fork_at_tick(date)` needs the parent's calendar, so its retry after the parent's deletion gets 404.
+- A SNAP comment with a tab, or a KONECT size line with two numbers, disables the truncation check. Seen once.
+- Two stray quotes in a text column join the rows between them, which is valid RFC 4180. Seen once.
+- Among people attributes, `3.60610E+14` is accepted as an integer, and the codes `1E2` and `100` merge. Seen once.
+- `--format sociopatterns` with the header `a,b,t` takes `b` and `t` as the ids. Seen once.
+
+## Not tested independently
+
+Network delay, clock jumps, torn writes, six voters, a hot standby's takeover time, shards of gigabytes, TLS host names, the files
+in `deploy/`, and the EpiHiper, METIS and Matrix Market readers.
