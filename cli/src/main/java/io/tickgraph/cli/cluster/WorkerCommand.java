@@ -8,7 +8,6 @@ import io.tickgraph.server.process.ServerProcess;
 import io.tickgraph.server.process.WorkerLimits;
 import io.tickgraph.server.security.Tls;
 import java.io.IOException;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +19,8 @@ public final class WorkerCommand extends ProcessCommand {
     @Option(
             names = "--name",
             paramLabel = "NAME",
-            description = "A name that is unique in the cluster. Default: derived from machine and data directory.")
+            description =
+                    "A name that is unique in the cluster. Default: stored in the data directory at the first start.")
     private @Nullable String name;
 
     @Option(
@@ -96,7 +96,7 @@ public final class WorkerCommand extends ProcessCommand {
 
     @Override
     void runProcess(ClusterConfig config) throws IOException, InterruptedException {
-        String processName = name != null ? name : deriveName();
+        String processName = name != null ? name : DefaultWorkerName.resolveName(getDataDirectory(), getMachineLabel());
         String advertisedHost = host != null ? host : LocalHost.findAdvertisedHost(config);
         if (!Tls.isRequiredFor(advertisedHost)
                 && Tls.isRequiredFor(config.coordinators().getFirst().host())) {
@@ -104,11 +104,6 @@ public final class WorkerCommand extends ProcessCommand {
                     "--host " + advertisedHost + " is unreachable from the cluster's other machines");
         }
         ServerProcess.runWorker(createOptions(config, processName, advertisedHost, port), resolveLimits());
-    }
-
-    private String deriveName() throws IOException {
-        return getMachineLabel() + "-"
-                + HexFormat.of().toHexDigits(getDataDirectory().toString().hashCode());
     }
 
     private WorkerLimits resolveLimits() {

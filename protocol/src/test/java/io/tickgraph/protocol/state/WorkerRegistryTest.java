@@ -36,6 +36,13 @@ class WorkerRegistryTest {
     }
 
     @Test
+    void countsAWorkerOnlyUnderItsLatestLabel() {
+        registerWorkers("a1");
+        fixture.applyCommand(new Command.RegisterWorkers(List.of(new WorkerRecord("a1", "renamed"))));
+        assertEquals(1, getReplicaCount(submitRun(1)));
+    }
+
+    @Test
     void limitsRecomputationToRemainingMachines() {
         registerWorkers("a1", "b1");
         long runId = fixture.startRun(submitRun(2));

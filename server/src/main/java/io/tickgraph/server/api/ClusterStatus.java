@@ -8,7 +8,8 @@ import java.util.Map;
  *
  * @param coordinators the live coordinators
  * @param workers the live workers
- * @param unreachableWorkers the workers whose heartbeats have stopped, with their last reported values
+ * @param unreachableWorkers the workers whose heartbeats have stopped, with their last reported values. An undrained one
+ *     that has sent none since this coordinator started has an empty address and a capacity of 0
  * @param coordinatorUrls the API URL of every configured coordinator, live or not, by name
  */
 public record ClusterStatus(

@@ -11,10 +11,13 @@ import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
+import io.tickgraph.protocol.state.WorkerRecord;
+import io.tickgraph.protocol.state.WorkerRegistry;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.Readiness;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -94,8 +97,10 @@ final class ClusterRoutes {
         var loads = new WorkerLoads(state);
         List<ClusterStatus.Worker> liveWorkers = new ArrayList<>();
         List<ClusterStatus.Worker> unreachableWorkers = new ArrayList<>();
+        var knownNames = new HashSet<String>();
         for (WorkerView view : cluster.queryService(ClusterService::getWorkers)) {
             String name = view.identity().name();
+            knownNames.add(name);
             var worker = new ClusterStatus.Worker(
                     name,
                     view.identity().machine(),
@@ -105,6 +110,18 @@ final class ClusterRoutes {
                     loads.getReplicaCount(name),
                     describeCapacity(view.capacity()));
             (view.isLive() ? liveWorkers : unreachableWorkers).add(worker);
+        }
+        for (WorkerRecord worker : WorkerRegistry.listUndrainedWorkers(state)) {
+            if (!knownNames.contains(worker.name())) {
+                unreachableWorkers.add(new ClusterStatus.Worker(
+                        worker.name(),
+                        worker.machine(),
+                        "",
+                        false,
+                        loads.getShardCount(worker.name()),
+                        loads.getReplicaCount(worker.name()),
+                        new ClusterStatus.Capacity(0, 0, 0, 0, 0, 0, 0)));
+            }
         }
         return new ClusterStatus(leader, coordinators, liveWorkers, unreachableWorkers, coordinatorUrls);
     }

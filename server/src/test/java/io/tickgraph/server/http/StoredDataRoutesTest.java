@@ -103,6 +103,13 @@ class StoredDataRoutesTest {
     void drainAwaitsUnreachableWorkerThatMayHaveTheOnlyReplica() throws Exception {
         long runId = startPausedRun(6);
         applyCommand(new Command.RegisterWorkers(List.of(new WorkerRecord("absent", "machine-1"))));
+        assertEquals(
+                "absent",
+                api.assertStatus(200, "GET", "/api/v1/cluster")
+                        .at("/unreachable_workers")
+                        .findValues("name")
+                        .getLast()
+                        .asText());
         String drain = "/api/v1/workers/absent/drain";
         api.assertStatus(204, "POST", drain);
         JsonNode status =
