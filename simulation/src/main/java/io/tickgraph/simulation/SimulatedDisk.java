@@ -17,12 +17,23 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** An in-memory data directory that loses and tears unsynced writes, fills up, fails and corrupts files. */
+/** An in-memory data directory that loses and tears unsynced writes, fills up, fails, hangs and corrupts files. */
 final class SimulatedDisk implements Disk {
     boolean isFull;
     long capacityBytes = 64L << 30;
     double syncFailureProbability;
+    boolean isReadOnly;
+
+    /** Limits {@link #readFailureCount} and {@link #isHung} to the files that were opened under such a path. */
+    String failingPathPrefix = "";
+
+    /** The number of further reads that fail. */
+    int readFailureCount;
+
+    /** While set, the fsync of a file blocks its task. */
+    boolean isHung;
 
     /** If positive, the number of modifying operations after which the power fails, in the middle of a task. */
     int operationsUntilPowerLoss;
@@ -75,6 +86,19 @@ final class SimulatedDisk implements Disk {
                 && Arrays.equals(inode.content, 0, inode.sizeBytes, expectedContent, 0, expectedContent.length);
     }
 
+    /** Durably replaces the file at {@code path}, or deletes it if {@code content} is null. */
+    void setFile(String path, byte @Nullable [] content) {
+        files.remove(path);
+        durableFiles.remove(path);
+        if (content != null) {
+            var inode = new Inode();
+            inode.append(ByteBuffer.wrap(content), content.length);
+            inode.syncedBytes = content.length;
+            files.put(path, inode);
+            durableFiles.put(path, inode);
+        }
+    }
+
     void restoreImage(NavigableMap<String, Inode> image) {
         files = image;
         durableFiles = new TreeMap<>(image);
@@ -112,23 +136,25 @@ final class SimulatedDisk implements Disk {
     @Override
     public DiskFile createFile(String path) throws IOException {
         countModification();
+        requireWritable();
         if (isFull && world.random.nextBoolean()) {
             throw new IOException("No space left on device");
         }
         var inode = new Inode();
         files.put(path, inode);
-        return openInode(inode);
+        return openInode(inode, path);
     }
 
     @Override
     public DiskFile openFile(String path) throws IOException {
-        return openInode(getInode(path));
+        return openInode(getInode(path), path);
     }
 
     @Override
     public MappedFile mapFile(String path) throws IOException {
         Inode inode = getInode(path);
-        Arena arena = Arena.ofConfined();
+        // Closing a shared arena is slow, and only the tasks of a hung disk run on other threads.
+        Arena arena = isHung || SuspendableTask.isInsideTask() ? Arena.ofShared() : Arena.ofConfined();
         MemorySegment segment = arena.allocate(inode.sizeBytes, 64)
                 .copyFrom(MemorySegment.ofArray(inode.content).asSlice(0, inode.sizeBytes));
         Runnable closer = arena::close;
@@ -160,6 +186,7 @@ final class SimulatedDisk implements Disk {
     @Override
     public void renamePath(String sourcePath, String targetPath) throws IOException {
         countModification();
+        requireWritable();
         Inode inode = getInode(sourcePath);
         world.recordBlob(Arrays.copyOf(inode.content, inode.sizeBytes));
         files.put(targetPath, inode);
@@ -204,13 +231,19 @@ final class SimulatedDisk implements Disk {
                 .sum();
     }
 
+    /** Opens {@code inode} for an observer, whose reads never fail. */
     DiskFile openInode(Inode inode) {
+        return openInode(inode, null);
+    }
+
+    private DiskFile openInode(Inode inode, @Nullable String path) {
         return new DiskFile() {
             private boolean isClosed;
 
             @Override
             public void appendBytes(ByteBuffer source) throws IOException {
                 countModification();
+                requireWritable();
                 boolean lacksSpace = isFull || source.remaining() > getFreeBytes();
                 inode.append(source, lacksSpace ? world.random.nextInt(source.remaining() + 1) : source.remaining());
                 if (lacksSpace) {
@@ -221,6 +254,10 @@ final class SimulatedDisk implements Disk {
             @Override
             public void readBytes(long offset, ByteBuffer target) throws IOException {
                 world.checkInvariant(!isClosed, () -> "A closed file was read");
+                if (readFailureCount > 0 && isFailingPath(path)) {
+                    readFailureCount--;
+                    throw new IOException("Input/output error");
+                }
                 if (offset + target.remaining() > inode.sizeBytes) {
                     throw new EOFException();
                 }
@@ -234,6 +271,9 @@ final class SimulatedDisk implements Disk {
 
             @Override
             public void syncContent() throws IOException {
+                while (isHung && isFailingPath(path)) {
+                    SuspendableTask.suspendCurrentTask();
+                }
                 countModification();
                 if (inode.sizeBytes > inode.syncedBytes && world.drawChance(syncFailureProbability)) {
                     inode.hasFailedSync = true;
@@ -261,6 +301,16 @@ final class SimulatedDisk implements Disk {
             throw new NoSuchFileException(path);
         }
         return inode;
+    }
+
+    private boolean isFailingPath(@Nullable String path) {
+        return path != null && path.startsWith(failingPathPrefix);
+    }
+
+    private void requireWritable() throws IOException {
+        if (isReadOnly) {
+            throw new IOException("Read-only file system");
+        }
     }
 
     private void countModification() {

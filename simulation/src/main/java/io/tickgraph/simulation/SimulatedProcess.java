@@ -137,6 +137,11 @@ final class SimulatedProcess implements Environment {
                 blockedEvents.add(() -> submit(lane, task, onSuccess, onFailure));
                 return;
             }
+            if (host.disk.isHung && !isCompute) {
+                resumeUntilFinished(
+                        new SuspendableTask(() -> schedule(durationNanos / 2, runTask(task, onSuccess, onFailure))));
+                return;
+            }
             taskStepNanos = isCompute ? durationNanos : 0;
             Runnable callback = runTask(task, onSuccess, onFailure);
             taskStepNanos = 0;
@@ -151,6 +156,12 @@ final class SimulatedProcess implements Environment {
                 schedule(durationNanos / 2, callback);
             }
         });
+    }
+
+    private void resumeUntilFinished(SuspendableTask task) {
+        if (!task.resumeTask()) {
+            schedule(SECOND_NANOS, () -> resumeUntilFinished(task));
+        }
     }
 
     private <T> Runnable runTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {

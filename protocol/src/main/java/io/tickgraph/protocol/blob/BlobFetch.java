@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class BlobFetch {
     private long restartAtNanos;
     private long restartDelayNanos;
     private boolean hasDiskFailed;
+
+    /** How much of the blob had been written at the last failure of the disk. */
+    private long failedOffset;
 
     BlobFetch(Environment environment, FetchStorage storage, BlobRef blob, SourceMonitor monitor) {
         this.environment = environment;
@@ -68,6 +72,17 @@ final class BlobFetch {
 
     boolean hasDiskFailed() {
         return hasDiskFailed;
+    }
+
+    /** Returns why this process makes no progress with the fetch, or an empty string. */
+    String getError() {
+        if (hasDiskFailed && assembler.getWrittenBytes() <= failedOffset) {
+            return "the disk fails to store it";
+        }
+        List<String> addresses = sources.getAddresses();
+        return !addresses.isEmpty() && addresses.stream().allMatch(monitor::isUnreachable)
+                ? "none of its holders answers (" + String.join(", ", addresses) + ")"
+                : "";
     }
 
     /** Selects a source, if one is available, and requests one chunk. The window opens when the source answers. */
@@ -169,6 +184,7 @@ final class BlobFetch {
             }
             case DISK_FAILED -> {
                 hasDiskFailed = true;
+                failedOffset = assembler.getWrittenBytes();
                 scheduleRestart();
             }
         }

@@ -137,6 +137,11 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
+    public String getFetchError(BlobRef blob) {
+        return fetcher.findFetch(blob).map(BlobFetch::getError).orElse("");
+    }
+
+    @Override
     public void paceFetch(BlobRef blob, Supplier<TransferPriority> priority) {
         transfers.ifPresent(scheduler -> fetcher.findFetch(blob)
                 .ifPresent(fetch -> fetch.setPacing(new ChunkAssembler.Pacing(scheduler, priority))));

@@ -22,6 +22,9 @@ public interface LocalBlobs {
      */
     void requireBlobs(String owner, Set<BlobRef> blobs, Runnable onStored);
 
+    /** Returns why the running fetch of {@code blob}, if any, makes no progress; otherwise an empty string. */
+    String getFetchError(BlobRef blob);
+
     /** Charges the running fetch of {@code blob}, if any, to the checkpoint budget. */
     void paceFetch(BlobRef blob, Supplier<TransferPriority> priority);
 

@@ -21,8 +21,12 @@ final class SourceMonitor {
 
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
+    /** About 10 s. Probes are counted instead of time, because none is sent while no fetch could start. */
+    private static final int MAX_UNANSWERED_PROBE_COUNT = 40;
+
     private final Environment environment;
     private final Map<String, Long> probeAtNanos = new HashMap<>();
+    private final Map<String, Integer> unansweredProbeCounts = new HashMap<>();
     private final Map<String, Long> roundTripNanos = new HashMap<>();
 
     SourceMonitor(Environment environment) {
@@ -34,9 +38,15 @@ final class SourceMonitor {
         Long dueNanos = probeAtNanos.get(address);
         if (dueNanos != null && environment.getNanos() - dueNanos >= 0) {
             probeAtNanos.put(address, environment.getNanos() + PROBE_INTERVAL_NANOS);
+            unansweredProbeCounts.merge(address, 1, Integer::sum);
             environment.send(address, new BlobMessage.Probe());
         }
         return dueNanos == null;
+    }
+
+    /** Returns whether {@code address} has for long sent neither a chunk nor the answer to a probe. */
+    boolean isUnreachable(String address) {
+        return unansweredProbeCounts.getOrDefault(address, 0) > MAX_UNANSWERED_PROBE_COUNT;
     }
 
     /** Returns whether the latest chunk from {@code address} was quick enough for it to serve several fetches. */
@@ -50,6 +60,7 @@ final class SourceMonitor {
 
     void recordRoundTrip(String address, long durationNanos) {
         roundTripNanos.put(address, durationNanos);
+        unansweredProbeCounts.remove(address);
     }
 
     void recordTimeout(String address) {
@@ -58,10 +69,12 @@ final class SourceMonitor {
 
     void recordProbeReply(String address) {
         probeAtNanos.remove(address);
+        unansweredProbeCounts.remove(address);
     }
 
     void clear() {
         probeAtNanos.clear();
+        unansweredProbeCounts.clear();
         roundTripNanos.clear();
     }
 }

@@ -27,6 +27,10 @@ final class SourceSelector {
         }
     }
 
+    List<String> getAddresses() {
+        return addresses;
+    }
+
     /** Returns whether an attempt has failed since the addresses were set, so that other holders should be located. */
     boolean isOutdated() {
         return isOutdated;

@@ -67,7 +67,7 @@ public sealed interface Report extends Message {
      * Answers a poll.
      *
      * @param logBacklogNanos the age of the oldest log record that is not durable
-     * @param storageError the last write error, until a write succeeds again; otherwise empty
+     * @param storageError the last write error, until a write succeeds again, or an overdue disk call; otherwise empty
      * @param unreachableAddresses the peers that have left requests unanswered
      * @param logHeadroomBytes by how much the log may grow until overdue checkpoints truncate it
      * @param executorError why the worker cannot provide an executor, such as the process of a model jar; otherwise empty

@@ -14,6 +14,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.WorkerRegistry;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -104,11 +105,20 @@ final class ActivityRecorder {
                                         < tick)
                                 .isPresent())
                 .toArray();
-        return shards.length == 0
-                ? ""
-                : "Tick " + tick + " has waited " + seconds + " s for shard " + shards[0] + " on "
-                        + placement.getPrimaryName(shards[0])
-                        + (shards.length > 1 ? " and " + (shards.length - 1) + " more." : ".");
+        if (shards.length == 0) {
+            return "";
+        }
+        // The other shards may only lack the batches of one that has no executor.
+        int namedShard = Arrays.stream(shards)
+                .filter(shard -> !view.getWorker(
+                                placement.shards().get(shard).findPrimary().orElseThrow())
+                        .getReplica(shard)
+                        .hasExecutor())
+                .findFirst()
+                .orElse(shards[0]);
+        return "Tick " + tick + " has waited " + seconds + " s for shard " + namedShard + " on "
+                + placement.getPrimaryName(namedShard)
+                + (shards.length > 1 ? " and " + (shards.length - 1) + " more." : ".");
     }
 
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */

@@ -49,6 +49,10 @@ final class RunInputs {
     private final BitSet importingShards = new BitSet();
     private long importingBytes;
     private Set<BlobRef> required = Set.of();
+
+    /** The model jar, and the graph files and snapshots of the shards whose source this worker is. */
+    private List<BlobRef> sourceInputs = List.of();
+
     private List<ShardProgram> programs = List.of();
     private boolean isLoadingProgram;
     private Optional<Report.Fault> fault = Optional.empty();
@@ -95,6 +99,17 @@ final class RunInputs {
         return programError;
     }
 
+    /** Returns why a blob that the run waits for does not arrive on this worker, or an empty string. */
+    String getFetchError() {
+        for (BlobRef blob : sourceInputs) {
+            String error = blobs.getFetchError(blob);
+            if (!error.isEmpty()) {
+                return "Cannot fetch the blob " + blob.sha256() + ": " + error + ".";
+            }
+        }
+        return "";
+    }
+
     boolean hasInputs(int shard) {
         return blobs.containsBlob(run.getTopology(shard))
                 && run.spec().modelJar().map(blobs::containsBlob).orElse(true);
@@ -121,6 +136,7 @@ final class RunInputs {
                 }
             }
         }
+        sourceInputs = List.copyOf(needed);
         for (int shard : coordinator.getPlacement().memberShards) {
             BlobRef topology = run.getTopology(shard);
             if (coordinator.getPlacement().needsTopology(shard) || blobs.containsBlob(topology)) {

@@ -53,7 +53,8 @@ public final class Worker implements Node {
 
     private record StoredState(List<Long> runIds, LogWitness witness, long freeDiskBytes) {}
 
-    public Worker(Environment environment, Disk disk, Engine engine, WorkerSettings settings) {
+    public Worker(Environment environment, Disk dataDisk, Engine engine, WorkerSettings settings) {
+        var disk = new MonitoredDisk(dataDisk);
         this.environment = environment;
         this.settings = settings;
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
@@ -87,7 +88,8 @@ public final class Worker implements Node {
 
     @Override
     public void start() {
-        Disk disk = services.disk();
+        MonitoredDisk disk = services.disk();
+        environment.scheduleRepeatedly(MonitoredDisk.CHECK_INTERVAL_NANOS, disk::checkCalls);
         blobs.start(() -> environment.submit(
                 Environment.Lane.DISK,
                 () -> new StoredState(

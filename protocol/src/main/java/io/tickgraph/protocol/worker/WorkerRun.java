@@ -50,6 +50,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final RunDescription run;
     private final CoordinatorSession session;
     private final boolean allowsFaultInjection;
+    private final MonitoredDisk disk;
     private final ReplicaStore store;
     private final RunInputs inputs;
     private final SignalHeap heap;
@@ -75,6 +76,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         session = generation.session();
         allowsFaultInjection = settings.allowsFaultInjection();
         runners = new ShardRunner[run.spec().getShardCount()];
+        disk = services.disk();
         store = new ReplicaStore(scope, session, recovery, this);
         inputs = new RunInputs(
                 scope, run, session, services.engine(), services.blobs(), store, transfers, this::advanceAll);
@@ -253,25 +255,31 @@ final class WorkerRun implements ReplicaStore.Listener {
                 session.getPlacementVersion(),
                 statuses,
                 store.getLog().getBacklogNanos(),
-                store.getLog().getStorageError(),
+                findFirstError(Stream.of(store.getLog().getStorageError(), disk.getTimeoutError())),
                 peers.getUnreachableAddresses(),
                 session.findRetainedFault()
                         .or(() -> faults.stream()
                                 .min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick))),
                 computeLogHeadroomBytes(),
-                Stream.concat(
-                                session.getPlacement().memberShards.stream().map(this::getRunner),
-                                localReplays.streamRunners())
-                        .map(ShardRunner::getExecutorError)
-                        .filter(error -> !error.isEmpty())
-                        .findFirst()
-                        .orElse(inputs.getProgramError())));
+                getExecutorError()));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
         localReplays.advanceReplays();
         checkpointWriter.advanceCheckpoints();
         if (heap.hasSpillFiles()) {
             discardUnreadableBatches();
         }
+    }
+
+    private String getExecutorError() {
+        Stream<String> runnerErrors = Stream.concat(
+                        session.getPlacement().memberShards.stream().map(this::getRunner), localReplays.streamRunners())
+                .map(ShardRunner::getExecutorError);
+        return findFirstError(Stream.concat(
+                runnerErrors, Stream.of(disk.getReadError(), inputs.getProgramError(), inputs.getFetchError())));
+    }
+
+    private static String findFirstError(Stream<String> errors) {
+        return errors.filter(error -> !error.isEmpty()).findFirst().orElse("");
     }
 
     /** A follower subscribes again to the records that it has dropped. */

@@ -6,7 +6,6 @@ import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
 import io.tickgraph.protocol.worker.heap.HeapBudget;
-import io.tickgraph.storage.Disk;
 import io.tickgraph.storage.ResidentBlobs;
 import java.util.function.LongSupplier;
 
@@ -14,7 +13,7 @@ import java.util.function.LongSupplier;
 record WorkerServices(
         Environment environment,
         WorkerSettings settings,
-        Disk disk,
+        MonitoredDisk disk,
         LongSupplier freeDiskBytes,
         Engine engine,
         LocalBlobs blobs,

@@ -32,7 +32,10 @@ final class PrimaryRule {
         ShardAssignment assignment = previous.withSnapshot(snapshot);
         Predicate<WorkerState> canRebuild = worker -> view.holdsState(worker, shard)
                 || (snapshot.isPresent() && worker.health().isAvailable());
-        if (primary.isPresent() && canRebuild.test(primary.get()) && !lacksMemory(primary.get(), shard)) {
+        if (primary.isPresent()
+                && canRebuild.test(primary.get())
+                && !lacksMemory(primary.get(), shard)
+                && !shouldImportElsewhere(primary.get(), shard)) {
             return hasLostInputs(primary.get(), shard)
                     ? new Outcome(assignment, Stall.Resource.INPUT)
                     : new Outcome(assignment);
@@ -115,6 +118,17 @@ final class PrimaryRule {
                 shard,
                 ReplicaRole.PRIMARY,
                 worker -> occupancy.hasMemoryForPrimary(worker, shard) && occupancy.canStoreReplica(worker, shard));
+    }
+
+    /** A successor copies its primary, so no migration can relieve one that has yet to import the shard's snapshot. */
+    private boolean shouldImportElsewhere(WorkerState primary, int shard) {
+        return primary.health().isAvoided()
+                && !view.holdsState(primary, shard)
+                && selectExecutor(
+                                shard,
+                                view.getWorkers().stream()
+                                        .filter(worker -> worker.health().isHealthy()))
+                        .isPresent();
     }
 
     private boolean lacksMemory(WorkerState worker, int shard) {
