@@ -8,6 +8,7 @@ import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.Superclass;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ConstantInstruction;
@@ -37,7 +38,7 @@ record CallTransform(ClassHierarchy hierarchy) implements ClassTransform {
     }
 
     boolean changesCall(Call call) {
-        return findRule(CallChecks.RULES, call).isPresent()
+        return findCheck(call).isPresent()
                 || findRule(CallReplacements.RULES, call).isPresent()
                 || (call.isConstructor() && !substituteClass(call.owner()).equals(call.owner()));
     }
@@ -90,10 +91,17 @@ record CallTransform(ClassHierarchy hierarchy) implements ClassTransform {
     private void rewriteCall(CodeBuilder code, Call call, int freeSlot) {
         setEnumHashes(call.owner());
         setEnumHashes(call.type().returnType());
-        findRule(CallChecks.RULES, call).ifPresent(check -> check.emitCode(code, call, freeSlot));
+        findCheck(call).ifPresent(check -> check.emitCode(code, call, freeSlot));
         findRule(CallReplacements.RULES, call)
                 .ifPresentOrElse(
                         replacement -> replacement.emitCode(code, call, freeSlot), () -> call.emitInstruction(code));
+    }
+
+    /** A constructor or a static method of the jar needs no check, because the calls in its body have theirs. */
+    private Optional<CallRule.Emitter> findCheck(Call call) {
+        return findRule(CallChecks.RULES, call)
+                .filter(_ -> !((call.isConstructor() || call.opcode() == Opcode.INVOKESTATIC)
+                        && hierarchy.isDeclaredInJar(call)));
     }
 
     private Optional<CallRule.Emitter> findRule(List<CallRule> rules, Call call) {

@@ -38,6 +38,17 @@ final class ClassHierarchy {
         return providedAncestors.computeIfAbsent(internalName, this::searchSuperclasses);
     }
 
+    /** Returns whether the owner of {@code call} is a class of the jar that declares the called method. */
+    boolean isDeclaredInJar(Call call) {
+        String name = Call.getInternalName(call.owner());
+        byte[] classFile = content.findEntry(name + ".class");
+        return classFile != null
+                && findProvidedClass(name).isEmpty()
+                && ClassFile.of().parse(classFile).methods().stream()
+                        .anyMatch(method -> method.methodName().equalsString(call.name())
+                                && method.methodTypeSymbol().equals(call.type()));
+    }
+
     private Optional<Class<?>> searchSuperclasses(String internalName) {
         var visitedNames = new HashSet<String>();
         String name = internalName;

@@ -1,6 +1,8 @@
 package io.tickgraph.engine.jar;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.TriggerRule;
+import io.tickgraph.engine.jar.runtime.IdentityHashes;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -33,6 +35,8 @@ public final class ModelClassLoader extends ClassLoader {
         Locale.setDefault(Locale.US);
         TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
         ExitReporter.installHook();
+        // The hash code of a Trigger includes this enum, which a jar need not name.
+        Stream.of(TriggerRule.Wake.values()).forEach(IdentityHashes::setEnumHash);
     }
 
     private final JarContent entries;

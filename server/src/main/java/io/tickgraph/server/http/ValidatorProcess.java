@@ -71,7 +71,7 @@ final class ValidatorProcess {
     }
 
     private static byte[] runProcess(byte[] request) throws IOException {
-        Process process = new ProcessBuilder(
+        Process process = ChildJvm.createProcessBuilder(
                         ChildJvm.createCommand(JVM_OPTIONS, ChildJvm.MIN_HEAP_BYTES, ValidatorProcess.class))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();

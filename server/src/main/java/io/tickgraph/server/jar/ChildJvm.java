@@ -1,5 +1,7 @@
 package io.tickgraph.server.jar;
 
+import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,14 @@ public final class ChildJvm {
         for (int count = ThreadLocalRandom.current().nextInt(MAX_SKIPPED_HASH_COUNT); count > 0; count--) {
             var _ = System.identityHashCode(new Object());
         }
+    }
+
+    /** A JVM cannot start in a deleted directory, so the child uses the root if this process has lost its own. */
+    public static ProcessBuilder createProcessBuilder(List<String> command) {
+        Path workingDirectory = Path.of("").toAbsolutePath();
+        var builder = new ProcessBuilder(command);
+        // By its path, the directory is found also if it was deleted and created again.
+        return builder.directory(Files.isExecutable(workingDirectory) ? workingDirectory.toFile() : new File("/"));
     }
 
     /** Returns the command that runs {@code mainClass} on the JDK and the class path of this process. */

@@ -69,7 +69,8 @@ final class JarProcess {
     JarProcess(List<String> command, Path socketDirectory, OutputLog outputLog, ProcessLimit limit) throws IOException {
         this.limit = limit;
         startKernelKillCount = limit.kernelKillCount.getAsLong();
-        process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        process =
+                ChildJvm.createProcessBuilder(command).redirectErrorStream(true).start();
         output = new ProcessOutput(process, outputLog);
         connections = new ConnectionPool(process.getOutputStream(), socketDirectory);
         priority = new ProcessPriority(getProcPath("task"), connections::hasChildThread);

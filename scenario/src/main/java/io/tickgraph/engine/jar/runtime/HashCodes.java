@@ -1,7 +1,6 @@
 package io.tickgraph.engine.jar.runtime;
 
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
@@ -53,14 +52,6 @@ public final class HashCodes {
                 || REPRODUCIBILITY_TESTS.get(object.getClass()).test(object);
     }
 
-    static Method findPublicMethod(Class<?> type, String name) {
-        try {
-            return type.getMethod(name);
-        } catch (NoSuchMethodException exception) {
-            throw new LinkageError(type + " has no method " + name, exception);
-        }
-    }
-
     private static Predicate<Object> createReproducibilityTest(Class<?> type) {
         if (Enum.class.isAssignableFrom(type)) {
             return constant -> {
@@ -68,14 +59,14 @@ public final class HashCodes {
                 return constant.hashCode() == IdentityHashes.getIdentityHash(constant);
             };
         }
-        Method method = findPublicMethod(type, "hashCode");
-        if (method.getDeclaringClass() == Object.class) {
+        Members.Declaration method = Members.findPublicMethod(type, "hashCode", int.class);
+        if (method.owner() == Object.class) {
             return _ -> false;
         }
-        if (type.isRecord() && Modifier.isFinal(method.getModifiers())) { // The compiler's implementation is final.
+        if (type.isRecord() && method.isFinal()) { // The compiler's implementation is final.
             return createComponentTest(type);
         }
-        if (!method.getDeclaringClass().getModule().isNamed()) {
+        if (!method.owner().getModule().isNamed()) {
             return _ -> true; // The method belongs to the model API, or has been rewritten.
         }
         return object -> switch (object) {

@@ -1,8 +1,6 @@
 package io.tickgraph.engine.jar.runtime;
 
 import io.tickgraph.api.Hashing;
-import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.UnsafeApi;
@@ -27,11 +25,9 @@ public final class IdentityHashes {
     private static final ClassValue<Optional<Long>> FIELD_OFFSETS = new ClassValue<>() {
         @Override
         protected Optional<Long> computeValue(Class<?> type) {
-            Optional<Field> field = Arrays.stream(type.getDeclaredFields())
-                    .filter(declared -> declared.getName().equals(FIELD_NAME))
-                    .findAny();
-            return field.map(UnsafeApi::objectFieldOffset)
-                    .or(() -> Optional.ofNullable(type.getSuperclass()).flatMap(this::get));
+            return Members.declaresPrivateInt(type, FIELD_NAME)
+                    ? Optional.of(UnsafeApi.objectFieldOffset(type, FIELD_NAME))
+                    : Optional.ofNullable(type.getSuperclass()).flatMap(this::get);
         }
     };
 

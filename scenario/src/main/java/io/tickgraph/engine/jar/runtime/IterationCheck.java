@@ -22,9 +22,9 @@ public final class IterationCheck {
     private static final ClassValue<Boolean> IS_UNORDERED_JDK_TYPE = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            Class<?> implementation = HashCodes.findPublicMethod(
-                            type, Map.class.isAssignableFrom(type) ? "keySet" : "iterator")
-                    .getDeclaringClass();
+            Class<?> implementation = Map.class.isAssignableFrom(type)
+                    ? Members.findPublicMethod(type, "keySet", Set.class).owner()
+                    : Members.findPublicMethod(type, "iterator", Iterator.class).owner();
             return type.getNestHost() == IMMUTABLE_COLLECTIONS
                     || (implementation.getModule().isNamed()
                             && !Modifier.isAbstract(implementation.getModifiers())
