@@ -3,12 +3,14 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -28,6 +30,12 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"The condition is still false after {TIMEOUT_SECONDS} s"
         time.sleep(0.1)
+
+
+def is_listening(url: str) -> bool:
+    address = urlsplit(url)
+    with socket.socket() as connection:
+        return connection.connect_ex((address.hostname, address.port)) == 0
 
 
 class LocalCluster:
@@ -55,6 +63,8 @@ class LocalCluster:
             else:
                 run_tickgraph("cluster", "start", "--directory", self.directory)
             wait_until(self._are_all_processes_live)
+            # A coordinator sends heartbeats before it opens its API port.
+            wait_until(lambda: all(map(is_listening, self.read_file()["api_urls"])))
 
     def _are_all_processes_live(self) -> bool:
         status = Cluster(self.directory, retry_timeout_seconds=TIMEOUT_SECONDS).get_status()

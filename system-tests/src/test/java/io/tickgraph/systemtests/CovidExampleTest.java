@@ -31,6 +31,7 @@ class CovidExampleTest extends SystemTestBase {
         run.waitForTick(320);
         Path results = assertRunContinues(run);
         assertEquals(List.of(), run.getEvents("divergence"));
+        assertEquals(List.of(), run.getEvents("error"));
         assertWeeklySums(results);
         assertEquals(
                 "tick,intervention,region,active,date",

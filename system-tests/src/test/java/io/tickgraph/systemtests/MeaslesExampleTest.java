@@ -32,6 +32,7 @@ class MeaslesExampleTest extends SystemTestBase {
         Path results = assertRunContinues(run);
 
         assertEquals(List.of(), run.getEvents("divergence"));
+        assertEquals(List.of(), run.getEvents("error"));
         for (String counterName : List.of("new_D", "new_M", "new_V")) {
             assertTrue(sumCounter(results, counterName, faultTick) > 0, counterName + " is 0 after the faults");
         }

@@ -159,7 +159,7 @@ class TextIdCommandsTest {
         String failedRun = cli.assertSuccess(submission + " --set model.fails=true --detach");
         String statusAndEvents = cli.assertSuccess("status " + failedRun + CLUSTER);
         assertTrue(
-                statusAndEvents.lines().anyMatch(line -> line.matches(".*divergence.*d=\"007\".*")), statusAndEvents);
+                statusAndEvents.lines().anyMatch(line -> line.matches(".*\\berror\\b.*d=\"007\".*")), statusAndEvents);
     }
 
     private static String readFile(String name) throws Exception {

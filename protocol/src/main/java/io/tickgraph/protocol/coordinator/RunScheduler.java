@@ -161,9 +161,11 @@ final class RunScheduler {
             int minWorkerCount = run.lifecycle().stall().isPresent()
                     ? establishedWorkerCount - establishedWorkerCount / 100
                     : Math.ceilDiv(establishedWorkerCount, 2);
-            boolean hasOwner = heartbeats.stream()
-                    .anyMatch(heartbeat -> heartbeat.liveWorkerCount() >= minWorkerCount
-                            && run.ownership().coordinator().equals(Optional.of(heartbeat.coordinator())));
+            Optional<ClusterMessage.CoordinatorHeartbeat> ownerHeartbeat = heartbeats.stream()
+                    .filter(heartbeat -> run.ownership().coordinator().equals(Optional.of(heartbeat.coordinator())))
+                    .findAny();
+            boolean hasOwner =
+                    ownerHeartbeat.isPresent() && ownerHeartbeat.get().liveWorkerCount() >= minWorkerCount;
             var epoch = new RunEpoch(run.id(), run.ownership().epoch());
             if (!hasOwner && !proposals.containsKey(epoch)) {
                 heartbeats.stream()
@@ -178,6 +180,7 @@ final class RunScheduler {
                                     Command.AssignRun.createForRun(
                                             run,
                                             coordinator,
+                                            ownerHeartbeat.isPresent(),
                                             services.environment().getEpochMillis()));
                         });
             }

@@ -184,12 +184,13 @@ public sealed interface Command {
             this(runId, expectedEpoch, coordinator, List.of());
         }
 
-        /** Records a failover at {@code epochMillis} if {@code run} has a coordinator. */
-        public static AssignRun createForRun(RunRecord run, NodeIdentity coordinator, long epochMillis) {
+        /** Records an event at {@code epochMillis} if {@code run} has a coordinator. */
+        public static AssignRun createForRun(
+                RunRecord run, NodeIdentity coordinator, boolean isOwnerLive, long epochMillis) {
             List<RunEvent> events = run.ownership().coordinator().stream()
                     .map(previous -> run.createEvent(
                             epochMillis,
-                            RunEvent.Type.FAILOVER,
+                            isOwnerLive ? RunEvent.Type.REASSIGNMENT : RunEvent.Type.FAILOVER,
                             "from " + previous.name() + " to " + coordinator.name()))
                     .toList();
             return new AssignRun(run.id(), run.ownership().epoch(), coordinator, events);

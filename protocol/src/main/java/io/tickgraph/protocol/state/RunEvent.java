@@ -56,11 +56,17 @@ public record RunEvent(
         DIVERGENCE,
         @StoredTag(1)
         PREEMPTION,
-        /** Another coordinator has taken over the run. */
+        /** Another coordinator has taken over the run from one that has failed or restarted. */
         @StoredTag(2)
         FAILOVER,
         /** Another coordinator has become the leader of the commit log. */
         @StoredTag(3)
-        ELECTION
+        ELECTION,
+        /** The run has moved from a live coordinator to one that can drive more workers. */
+        @StoredTag(4)
+        REASSIGNMENT,
+        /** An exception or an exceeded limit, as opposed to two executions whose results differ. */
+        @StoredTag(5)
+        ERROR
     }
 }

@@ -47,16 +47,15 @@ class RunReassignmentTest {
         }
         advanceHeartbeatInterval(63, 64);
 
-        var failover = new RunEvent(
+        var event = new RunEvent(
                 runServices.environment().getEpochMillis(),
-                RunEvent.Type.FAILOVER,
+                RunEvent.Type.REASSIGNMENT,
                 -1,
                 -1,
                 -1,
                 "",
                 "from coordinator to other");
-        assertEquals(
-                List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR, List.of(failover))), services.proposals);
+        assertEquals(List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR, List.of(event))), services.proposals);
     }
 
     private void advanceHeartbeatInterval(int ownerWorkerCount, int otherWorkerCount) {

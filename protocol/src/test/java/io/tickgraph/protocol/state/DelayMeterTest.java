@@ -32,8 +32,8 @@ class DelayMeterTest {
     void pauseIncludesAFailoverAndOutlastsTheCommitOfEarlierTicks() {
         commitTicks(2, 1000);
         fixture.applyCommand(createPause(1150, true));
-        fixture.applyCommand(
-                Command.AssignRun.createForRun(fixture.getRun(runId), new NodeIdentity("other", "m", "a", 1), 3000));
+        fixture.applyCommand(Command.AssignRun.createForRun(
+                fixture.getRun(runId), new NodeIdentity("other", "m", "a", 1), false, 3000));
         fixture.state = StateFixture.MACHINE.decodeState(StateFixture.MACHINE.encodeState(fixture.state));
         fixture.applyCommand(createPause(5000, false));
         commitTicks(4, 1200);

@@ -46,6 +46,9 @@ export class Chart {
     const { min, max } = this.#plot.scales.x;
     const isZoomed = min > this.#plot.data[0][0] || max < this.#plot.data[0].at(-1);
     this.#plot.setData(columns, !isZoomed);
+    if (isZoomed) {
+      this.#plot.setScale("x", { min, max }); // Redraws the range, whose indexes change when old ticks expire.
+    }
     const width = getElement("chart").clientWidth;
     if (this.#plot.width !== width) {
       this.#plot.setSize({ width, height: HEIGHT });
@@ -74,10 +77,12 @@ export class Chart {
 
   /** Without a cursor, the legend shows the latest values. */
   #renderValues(plot) {
-    const [tick, ...values] = plot.data.map((column) => column.at(plot.cursor.idx ?? -1));
+    // `cursor.idx` refers to the previous data until the cursor moves.
+    const index = plot.cursor.left >= 0 ? plot.valToIdx(plot.posToVal(plot.cursor.left, "x")) : -1;
+    const [tick, ...values] = plot.data.map((column) => column.at(index));
     showMessage("curve-tick", tick === undefined ? "" : `Values at ${this.#formatTick(tick)}`);
-    values.forEach((value, index) => {
-      this.#valueElements[index].textContent = typeof value === "number" ? formatInteger(value) : "–";
+    values.forEach((value, seriesIndex) => {
+      this.#valueElements[seriesIndex].textContent = typeof value === "number" ? formatInteger(value) : "–";
     });
   }
 

@@ -45,11 +45,17 @@ export class Curves {
     if (fromTick > toTick) {
       return;
     }
-    for (const tick of await fetchJson(`runs/${this.runId}/ticks?from=${fromTick}&to=${toTick}`)) {
+    for (const tick of await this.#fetchTicks(fromTick, toTick)) {
       this.#appendTick(tick);
     }
     const expiredCount = this.#ticks.findIndex((tick) => tick >= oldestTick);
     this.#listColumns().forEach((column) => column.splice(0, expiredCount));
+  }
+
+  /** Returns `committedTick`, also while earlier pages are still loading; undefined before tick 0. */
+  async fetchLastTick(committedTick) {
+    const isLoaded = committedTick === (this.lastTick?.tick ?? -1);
+    return isLoaded ? this.lastTick : (await this.#fetchTicks(committedTick, committedTick))[0];
   }
 
   renderChart() {
@@ -65,6 +71,10 @@ export class Curves {
   destroyChart() {
     this.#chart?.destroy();
     this.#chart = undefined;
+  }
+
+  #fetchTicks(fromTick, toTick) {
+    return fetchJson(`runs/${this.runId}/ticks?from=${fromTick}&to=${toTick}`);
   }
 
   #listColumns() {

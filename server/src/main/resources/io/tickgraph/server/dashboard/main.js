@@ -25,12 +25,13 @@ async function refreshRun(run, cluster) {
   const views = ["shards", "events", "timings"].map((view) => fetchJson(`runs/${run.run_id}/${view}`));
   const [shards, events, timings] = await Promise.all(views);
   await runCurves.fetchNewTicks(lastTrustedTick);
+  const lastTick = await runCurves.fetchLastTick(lastTrustedTick);
   if (curves !== runCurves) {
     curves?.destroyChart();
     curves = runCurves;
   }
   getElement("run").hidden = false;
-  renderRunSummary(run, curves.lastTick, shards, cluster);
+  renderRunSummary(run, lastTick, shards, cluster);
   curves.renderChart();
   renderShards(run, shards, events, cluster);
   renderTimings(timings);

@@ -1,38 +1,53 @@
 // The filter of the run list.
 
 import { getElement } from "./dom.js";
-import { getStateLabel } from "./runs.js";
+import { listStateLabels } from "./runs.js";
 import { findScenario, getScenarioName } from "./scenarios.js";
 
 /** Gives the equivalent spellings of a `--set` argument one form: without quotes, and with `a.0` for `a[0]`. */
-function splitWords(text) {
-  return text.toLowerCase().replace(/["']/g, "").replace(/(\w)\[(\d+)]/g, "$1.$2").split(/\s+/).filter(Boolean);
+function normalizeText(text) {
+  return `${text}`.toLowerCase().replace(/["']/g, "").replace(/(\w)\[(\d+)]/g, "$1.$2").replace(/\s+/g, " ").trim();
 }
 
-/** `fieldWords` have the form KEY=VALUE; `shownWords` are those on the run's card. */
+/** Splits at spaces, except within quotes, brackets or braces. */
+function splitTerms(text) {
+  const terms = [""];
+  let depth = 0;
+  for (const token of text.match(/"[^"]*"|(?<!\w)'[^']*'|./g) ?? []) {
+    depth += Number(["[", "{"].includes(token)) - Number(["]", "}"].includes(token));
+    if (depth <= 0 && token.trim() === "") {
+      terms.push("");
+    } else {
+      terms[terms.length - 1] += token;
+    }
+  }
+  return terms.map(normalizeText).filter(Boolean);
+}
+
+/** `fieldTexts` have the form KEY=VALUE; `shownTexts` are those on the run's card. */
 function indexRun(run) {
-  const fields = {
-    run: run.run_id,
-    name: run.name,
-    scenario: getScenarioName(run) ?? "",
-    owner: run.owner,
-    state: getStateLabel(run),
-    priority: run.priority,
-    parent: run.parent_run_id < 0 ? "" : run.parent_run_id,
-  };
-  const fieldTexts = Object.entries(fields).map(([key, value]) => `${key}=${value}`);
+  const fields = [
+    ["run", run.run_id],
+    ["name", run.name],
+    ["scenario", getScenarioName(run) ?? ""],
+    ["owner", run.owner],
+    ...listStateLabels(run).map((label) => ["state", label]),
+    ["priority", run.priority],
+    ["parent", run.parent_run_id < 0 ? "" : run.parent_run_id],
+  ];
+  const settings = [...run.overrides, ...(findScenario(run)?.settings ?? [])];
   return {
-    fieldWords: splitWords([...fieldTexts, ...run.overrides, ...(findScenario(run)?.settings ?? [])].join(" ")),
-    shownWords: splitWords([...Object.values(fields), ...run.overrides].join(" ")),
+    fieldTexts: [...fields.map(([key, value]) => `${key}=${value}`), ...settings].map(normalizeText),
+    shownTexts: [...fields.map(([, value]) => value), ...run.overrides].map(normalizeText),
   };
 }
 
 /** A term KEY=VALUE must match the whole key and value, so that seed=1 excludes seed=12. */
-function matchesTerm({ fieldWords, shownWords }, term) {
+function matchesTerm({ fieldTexts, shownTexts }, term) {
   if (!term.includes("=")) {
-    return shownWords.some((word) => word.includes(term));
+    return shownTexts.some((text) => text.includes(term));
   }
-  return term.endsWith("=") ? fieldWords.some((word) => word.startsWith(term)) : fieldWords.includes(term);
+  return term.endsWith("=") ? fieldTexts.some((text) => text.startsWith(term)) : fieldTexts.includes(term);
 }
 
 export function hasFilter() {
@@ -40,7 +55,7 @@ export function hasFilter() {
 }
 
 export function filterRuns(runs) {
-  const terms = splitWords(getElement("run-filter").value);
+  const terms = splitTerms(getElement("run-filter").value);
   const matchesTerms = (index) => terms.every((term) => matchesTerm(index, term));
   return terms.length === 0 ? runs : runs.filter((run) => matchesTerms(indexRun(run)));
 }

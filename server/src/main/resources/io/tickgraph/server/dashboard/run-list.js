@@ -1,16 +1,16 @@
 // The list of runs.
 
 import { fetchJson } from "./api.js";
-import { createBadge, createElement, getElement, renderInto } from "./dom.js";
+import { createElement, getElement, renderInto } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { filterRuns, hasFilter } from "./run-filter.js";
 import {
   createOverrideList,
   createProgressMeter,
+  createStateBadges,
   formatProgress,
   formatTimeLeft,
   formatTitle,
-  getStateLabel,
   listLabels,
 } from "./runs.js";
 import { fetchScenario, findScenario } from "./scenarios.js";
@@ -44,7 +44,7 @@ function createListEntry(run) {
   const link = createElement(
     "a",
     run === selectedRun ? "card selected" : "card",
-    createElement("div", "row", title, createBadge(getStateLabel(run))),
+    createElement("div", "row", title, createStateBadges(run)),
     createOverrideList(run),
     createElement("div", "muted", details.filter(Boolean).join(" · ")),
     ...(hasProgress ? [createProgress(run)] : []),

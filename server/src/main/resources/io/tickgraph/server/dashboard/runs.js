@@ -74,9 +74,13 @@ export function formatProgress(run) {
   return `${run.committed_tick < 0 ? NO_VALUE : formatInteger(run.committed_tick)} / ${formatInteger(run.final_tick)}`;
 }
 
-/** A run can become suspect after it has completed. */
-export function getStateLabel(run) {
-  return run.first_suspect_tick >= 0 ? "suspect" : run.state.toLowerCase();
+/** A run in any state can have suspect ticks, also after it has completed. */
+export function listStateLabels(run) {
+  return [run.state.toLowerCase(), ...(run.first_suspect_tick >= 0 ? ["suspect"] : [])];
+}
+
+export function createStateBadges(run) {
+  return createElement("span", "", ...listStateLabels(run).flatMap((label) => [" ", createBadge(label)]));
 }
 
 export function formatTitle(run) {
@@ -99,7 +103,7 @@ export function createOverrideList(run) {
 }
 
 export function createProgressMeter(run) {
-  return createMeter((run.committed_tick + 1) / (run.final_tick + 1), getStateLabel(run));
+  return createMeter((run.committed_tick + 1) / (run.final_tick + 1), listStateLabels(run).at(-1));
 }
 
 /** Counts the replicas on live workers, since `replica_count` is only the target. */
@@ -137,7 +141,7 @@ export function renderRunSummary(run, lastTick, shards, cluster) {
     createElement(
       "div",
       "row",
-      createElement("h1", "", `Run ${run.run_id} `, title, " ", createBadge(getStateLabel(run))),
+      createElement("h1", "", `Run ${run.run_id} `, title, createStateBadges(run)),
       createElement("span", "muted", details.filter(Boolean).join(" · ")),
     ),
     createOverrideList(run),

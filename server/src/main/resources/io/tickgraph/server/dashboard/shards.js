@@ -6,6 +6,7 @@ import { isPlaced } from "./runs.js";
 const LEGEND_KINDS = ["active", "sleeping", "waiting", "replaying", "lost", "recovered"];
 const ASPECT_RATIO = 4;
 const MIN_COLUMN_COUNT = 12;
+const USER_PAUSE_REASON = "Paused by the user";
 
 /** A replay is known to have ended once the run has committed a tick after the replayed ones. */
 function classifyShard(run, shard, liveWorkerNames, replayedTick) {
@@ -14,6 +15,10 @@ function classifyShard(run, shard, liveWorkerNames, replayedTick) {
   }
   if (shard.worker === "" && run.state === "RUNNING" && run.committed_tick <= run.fork_tick) {
     return "idle";
+  }
+  // Such a run gives up its workers when another run needs them.
+  if (shard.worker === "" && run.reason.startsWith(USER_PAUSE_REASON)) {
+    return "waiting";
   }
   if (!liveWorkerNames.has(shard.worker)) {
     return "lost";

@@ -149,6 +149,13 @@ public final class RunUpdateProposer {
         return hasFault;
     }
 
+    private static RunEvent.Type selectEventType(Report.Fault fault) {
+        if (fault.kind() == Report.Fault.Kind.CORRUPTION) {
+            return RunEvent.Type.CORRUPTION;
+        }
+        return fault.isDifference() ? RunEvent.Type.DIVERGENCE : RunEvent.Type.ERROR;
+    }
+
     public void reportFault(Report.Fault fault, String workers) {
         if (!hasFault) {
             hasFault = true;
@@ -157,8 +164,7 @@ public final class RunUpdateProposer {
             String reason = "Fault in " + (shard < 0 ? "" : "shard " + shard + " at ") + "tick " + tick
                     + (workers.isEmpty() ? "" : " on " + workers) + ": " + fault.cause();
             LOGGER.warn("runId={}: {}", run.id(), reason);
-            boolean isCorruption = fault.kind() == Report.Fault.Kind.CORRUPTION;
-            addEvent(isCorruption ? RunEvent.Type.CORRUPTION : RunEvent.Type.DIVERGENCE, shard, tick, tick, "", reason);
+            addEvent(selectEventType(fault), shard, tick, tick, "", reason);
             addChange(
                     switch (fault.kind()) {
                         case CORRUPTION -> new RunChange.DiscardTicks(reason);
