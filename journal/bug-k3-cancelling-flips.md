@@ -11,10 +11,12 @@ results.
 times that weight, which no other flip can undo. Weights on 64-bit words would not work, since two flips of the highest bit always
 cancel modulo 2^64. All sums use it: columns, bit sets, timer bounds, signal counts, combined words, lists and the undo log.
 
-Two read-only indexes keep their parity bit per element, and kept records their polynomial hash. Wrong computations remain
+Two read-only indexes keep their parity bit per element, and kept records their polynomial hash. Two flips in one such element
+cancel, which is open and was not attempted. Wrong computations remain
 undetected with `verify = "sampled"`.
 
 **Test** `CheckedArrayTest.detectsEveryPairOfFlips` and `CorruptionTest.everyPairOfFlipsIsDetectedOrHarmless`.
+`ParityArrayTest.detectsTwoFlipsInOneElement` is expected to fail.
 
 **Cost** One multiplication per written value and per verified word. `EngineBenchmark` with 1.5 million people, on two
 threads of a loaded machine, alternating: `endemic` took 13.0, 12.3 and 9.5 ms of CPU time per tick instead of 12.3, 11.4 and 11.0,

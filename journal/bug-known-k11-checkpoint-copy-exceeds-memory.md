@@ -13,9 +13,10 @@ least 64 MiB, the tick waits while the write frees pages. The same case then pea
 
 Blocking in the write barrier would be exact, but would hold a compute thread that other runs need. Cancelling the capture would
 let the log fill the disk. The estimate can be too low for one tick that writes far more than the one before, or for one slice of
-a replay.
+a replay. That is open, and no further fix was attempted.
 
 **Test** `CheckpointResourcesTest.executesTicksDuringCaptureOnlyIfOldValuesFit` and `CaptureTest.estimatesOldValuesOfNextTick`.
+`CaptureTest.estimatesOldValuesOfSuddenRewrite` is expected to fail.
 
 **Cost** On a worker with little free memory, the run slows down during each checkpoint. A model that rewrites its whole state in
 every tick stops until most of the checkpoint is written.

@@ -195,6 +195,19 @@ def test_lost_response_starts_no_second_run(cluster: Cluster, graph_directory: P
     assert len(cluster.list_runs()) == initial_run_count + 3
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bug-date-fork-retry-needs-parent.md")
+def test_fork_at_a_date_is_repeated_without_its_parent(cluster: Cluster, graph_directory: Path) -> None:
+    parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 2, "model.start_date": date(2024, 1, 1)})
+    parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    fork = parent.fork_at_tick(date(2024, 1, 2), request_id="fork at a date")
+    fork.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    # Another process repeats the request, so its handle has cached nothing.
+    other_handle = cluster.get_run(parent.run_id)
+    parent.delete_run()
+
+    assert other_handle.fork_at_tick(date(2024, 1, 2), request_id="fork at a date").run_id == fork.run_id
+
+
 def test_request_id_identifies_a_run(cluster: Cluster, graph_directory: Path) -> None:
     states = ["S", "E", "I", "R", "X é😀\\"]
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 1, "model.states": states}, request_id="a")

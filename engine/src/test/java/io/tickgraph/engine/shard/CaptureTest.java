@@ -1,6 +1,7 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -57,6 +58,40 @@ final class CaptureTest {
                 assertEquals(concurrentTick.join().digest(), run.getExecutor(0).computeFullDigest());
                 assertEquals(expectedDigest, actualDigest);
                 assertArrayEquals(expected, actual.toByteArray());
+            }
+        }
+    }
+
+    /** Expected to fail: see journal/bug-known-k11-checkpoint-copy-exceeds-memory.md. */
+    @Test
+    void estimatesOldValuesOfSuddenRewrite() throws IOException {
+        int vertexCount = 30_000;
+        int fieldCount = 128;
+        int rewriteTick = 3;
+        long stateBytes = (long) vertexCount * fieldCount * Long.BYTES;
+        try (TestGraph graph = TestGraph.createStar(directory, vertexCount, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    List<Field> fields = IntStream.range(0, fieldCount)
+                            .mapToObj(index -> builder.addField("f" + index, FieldType.INT64))
+                            .toList();
+                    return vertex -> {
+                        vertex.stayActive();
+                        if (vertex.getTick() % rewriteTick == 0) {
+                            fields.forEach(field -> vertex.setLong(field, -1L - vertex.getTick()));
+                        }
+                    };
+                }))) {
+            for (int tick = 0; tick < rewriteTick; tick++) {
+                run.executeNextTick();
+            }
+            ShardExecutor executor = run.getExecutor(0);
+            try (StateCapture _ = executor.captureState(false)) {
+                long estimatedBytes = executor.estimateCaptureBytes();
+
+                expectFailure(
+                        AssertionError.class,
+                        "estimatedBytes",
+                        () -> assertTrue(estimatedBytes >= stateBytes, "estimatedBytes=" + estimatedBytes));
             }
         }
     }
