@@ -18,4 +18,5 @@ repair now extends its parts over its ticks without rows, so that it leaves no g
 
 **Cost:** a gap without rows that an earlier release's repair left is recomputed once, or reported if the run cannot be
 recomputed. A gap that an earlier release left after the last part is not detected if the run has no later snapshot, as after a
-cancellation.
+cancellation. That is open, and no further fix was attempted: `OutputCoverageTest.findsGapAfterLastPartWithoutASnapshot` is expected
+to fail.

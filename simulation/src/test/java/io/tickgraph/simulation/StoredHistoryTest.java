@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -87,6 +88,60 @@ class StoredHistoryTest {
                     "the failure", () -> script.getRun(forkId).lifecycle().isRetired());
             String failure = script.getRun(forkId).lifecycle().failure();
             assertTrue(failure.contains("no process has the history blob"), failure);
+        }
+    }
+
+    /** Expected to fail: see journal/bug-k8-lost-data-is-not-recomputed.md. */
+    @Test
+    void restoresHistoryThatAForkSharesWithItsDeletedParent() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.finishRuns();
+            script.runFor(10 * SECOND_NANOS);
+            int sharedTick = findInteriorTick(script);
+            List<BlobRef> blobs = script.getRun(1).listBlobs().histories();
+            long forkId = script.forkRun(script.getRun(1).getCommittedTick());
+            script.finishRuns();
+            script.deleteRun();
+            script.destroyBlobs(blobs);
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            long readerId = script.cluster.commitLog.getState().nextRunId();
+            script.cluster.commitLog.applyDirectly(new Command.SubmitRun(
+                    "reader",
+                    0,
+                    script.cluster.workload.spec,
+                    3,
+                    Optional.of(new Command.ForkPoint(forkId, sharedTick))));
+            script.runUntil(
+                    "the end of the reader",
+                    () -> script.getRun(readerId).lifecycle().isRetired());
+
+            expectFailure(
+                    AssertionError.class,
+                    "no process has the history blob",
+                    () -> assertEquals("", script.getRun(readerId).lifecycle().failure()));
+        }
+    }
+
+    /** Expected to fail: see journal/bug-k9-voter-lacks-history.md. */
+    @Test
+    void coordinatorAwaitsHistoryThatOthersHoldBeforeItVotes() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.finishRuns();
+            script.runFor(10 * SECOND_NANOS);
+            Host host = script.cluster.coordinators.getLast();
+            host.kill();
+            for (BlobRef blob : script.getRun(1).listBlobs().histories()) {
+                host.disk.deletePath(BlobFiles.getPath(blob));
+            }
+            host.start();
+            host.disk.isReadOnly = true;
+            var coordinator = (Coordinator) Objects.requireNonNull(host.process).node;
+            script.runFor(20 * SECOND_NANOS);
+            assertFalse(coordinator.hasCaughtUp());
+            script.runFor(40 * SECOND_NANOS);
+
+            expectFailure(
+                    AssertionError.class, "votes", () -> assertFalse(coordinator.hasCaughtUp(), host.name + " votes"));
         }
     }
 

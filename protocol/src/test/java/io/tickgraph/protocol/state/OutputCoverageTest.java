@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.state.OutputCoverage.TickRange;
@@ -65,6 +66,20 @@ class OutputCoverageTest {
     void findsGapAfterLastPart() {
         storeGap(4, 6, 8);
         assertEquals(Optional.of(new TickRange(7, 8)), findDefect(1));
+    }
+
+    /** Expected to fail: see journal/bug-overlapping-output-repairs-drop-rows.md. */
+    @Test
+    void findsGapAfterLastPartWithoutASnapshot() {
+        storeGap(4, 6, 8);
+        RunRecord run = fixture.getRun(1);
+        Optional<TickRange> defect =
+                OutputCoverage.findDefect(run.withArchive(run.archive().removeSnapshot(FINAL_TICK)));
+
+        expectFailure(
+                AssertionError.class,
+                "but was: <Optional.empty>",
+                () -> assertEquals(Optional.of(7), defect.map(TickRange::firstTick)));
     }
 
     @Test
