@@ -8,8 +8,7 @@
 
 **Fix.** A line with the fields of a row is refused as ambiguous, and any other is a comment. If all rows start with `#`, they are
 data as before. The first attempt skipped such lines below a column of numbers, and an existing test showed that this drops the
-row of a note `#2`. The tables of a scenario keep the old rule, because stored runs parse them again; changing it needs a gate on
-the scenario version.
+row of a note `#2`. The tables of a scenario [followed](bug-commented-row-in-scenario-table.md).
 
 **Test.** `AmbiguousImportTest.importsNoRowThatIsCommentedOut`.
 

@@ -50,6 +50,17 @@ class InputTableTest extends ModelTestBase {
         assertEquals(expectedDigests, computeDigests(graph, createSeriesScenario("", series)));
     }
 
+    @Test
+    void readsCommentedRowOnlyInStoredRun() throws IOException {
+        Graph graph = createContactGraph();
+        Scenario scenario = createSeriesScenario("", "phase,tick,factor~a,2,0.5~# b,5,2");
+        var error = assertThrows(InvalidInputException.class, () -> computeDigests(graph, scenario));
+        assertTrue(error.toString().contains("could be a comment or data"), error.toString());
+        assertEquals(
+                computeDigests(graph, convertToStored(createSeriesScenario("", SERIES))),
+                computeDigests(graph, convertToStored(scenario)));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             by='sex',    | tick,sex,factor~2,m,0       | TICK;SEX;FACTOR~2;M;0

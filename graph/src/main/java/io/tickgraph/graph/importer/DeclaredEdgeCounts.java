@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Compares the edge counts in the comments of SNAP and KONECT files with their rows. */
 final class DeclaredEdgeCounts {
     private static final Pattern SNAP_EDGE_COUNT = Pattern.compile("Nodes:\\s*\\d+,?\\s+Edges:\\s*(\\d{1,18})");
-    private static final Pattern KONECT_EDGE_COUNT = Pattern.compile("(\\d{1,18})\\s+\\d+\\s+\\d+");
+    private static final Pattern KONECT_EDGE_COUNT = Pattern.compile("(\\d{1,18})(?:\\s+\\d+){1,2}");
 
     private final List<Table> parts;
     private final Pattern countPattern;

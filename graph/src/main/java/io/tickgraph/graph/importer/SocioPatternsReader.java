@@ -13,10 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads SocioPatterns rows {@code time i j [class_i class_j]} and sums them into one edge per pair of people. */
 final class SocioPatternsReader {
+    private static final Pattern TIME_NAME = Pattern.compile("(?i)t|ts|(date_?)?time(_?stamp|_?step)?");
+
     /** The column names of a SocioPatterns metadata file, which has no header. */
     static final List<String> METADATA_COLUMNS = List.of("id", "class", "gender");
 
@@ -129,7 +132,15 @@ final class SocioPatternsReader {
 
     private static int findIdColumn(Table table, ColumnRole role, @Nullable String selection, int defaultColumn) {
         int column = role.findColumn(table, selection);
-        return column < 0 ? defaultColumn : column;
+        if (column >= 0) {
+            return column;
+        }
+        checkInput(
+                table.getColumnNames().stream().skip(defaultColumn).limit(1).noneMatch(TIME_NAME.asMatchPredicate()),
+                "%s: expected the SocioPatterns columns \"time i j\", but column %d is the time. Set --source-column and --target-column.",
+                table.getFile(),
+                defaultColumn + 1);
+        return defaultColumn;
     }
 
     private void recordClass(Row row, VertexId id, int column) {

@@ -17,12 +17,14 @@ public final class DataTables {
      * Parses {@code text}, whose header is the line that {@code isKnownHeader} accepts.
      *
      * @param headerDescription continues "expected a header with" in the error message
+     * @param readsCommentedRows whether a line with # or % is a row if the first column is not a known one, as in stored runs
      * @throws InvalidInputException with a message that names the line, but no file
      */
-    public static DataTable parseTable(String text, Predicate<List<String>> isKnownHeader, String headerDescription) {
+    public static DataTable parseTable(
+            String text, Predicate<List<String>> isKnownHeader, String headerDescription, boolean readsCommentedRows) {
         try {
             TextTable table = TextTable.openWithHeader(TextFile.ofText(text), isKnownHeader, headerDescription);
-            List<Row> rows = readRows(table);
+            List<Row> rows = readRows(readsCommentedRows ? table : table.refuseCommentedRows());
             if (rows.isEmpty()) {
                 throw new InvalidInputException("expected at least one row below the header");
             }

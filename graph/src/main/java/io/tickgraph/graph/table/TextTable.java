@@ -43,11 +43,8 @@ public final class TextTable implements Table {
     /** Infers the layout of {@code file}. */
     public static TextTable open(TextFile file, LayoutHints hints) throws IOException {
         TextLayout layout = TextLayout.detectLayout(file, hints);
-        TextTable table = createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds());
-        if (table.commentRule != CommentRule.DATA || layout.sampleRows().isEmpty()) {
-            return table;
-        }
-        return new TextTable(file, layout, table.delimiter, CommentRule.AMBIGUOUS_IF_WELL_FORMED);
+        return createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds())
+                .refuseCommentedRows();
     }
 
     /** Infers the layout of {@code file} from its header, which is required; see {@link DataTables#parseTable}. */
@@ -56,6 +53,13 @@ public final class TextTable implements Table {
         TextLayout layout = new HeaderSearch(TextSample.readSample(file, 0, Delimiter.WHITESPACE), isKnownHeader)
                 .findLayout(headerDescription);
         return createTable(file, layout, isKnownHeader, false);
+    }
+
+    /** Returns a table that takes no line with # or % for data if other rows start without them. */
+    TextTable refuseCommentedRows() {
+        return commentRule != CommentRule.DATA || layout.sampleRows().isEmpty()
+                ? this
+                : new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_WELL_FORMED);
     }
 
     private static TextTable createTable(

@@ -122,6 +122,23 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void refusesSocioPatternsTimeAsId() throws IOException {
+        ImportOptions options = createOptions("contacts.csv", "a,b,t\n1,2,20\n1,2,40\n");
+        options.format = ImportFormat.SOCIOPATTERNS;
+        assertRejected(options, "column 3 is the time");
+        options.sourceColumn = "a";
+        options.targetColumn = "b";
+        assertEquals(List.of("1>2 weight=40.0", "2>1 weight=40.0"), importEdges(options));
+    }
+
+    @Test
+    void comparesEdgeCountOfAnySizeComment() throws IOException {
+        for (String comment : List.of("% asym unweighted\n% 3 4\n", "# Nodes: 4\tEdges: 3\n")) {
+            assertRejected(createDirectedOptions(comment + "1\t2\n2\t3\n"), "declares 3 edges");
+        }
+    }
+
+    @Test
     void reportsIgnoredColumnsOfPeople() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\n1,1\n");
         options.peoplePaths = List.of(writeFile("people.csv", ",id,age\nnorth,1,30\n"));

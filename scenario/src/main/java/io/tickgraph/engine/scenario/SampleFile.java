@@ -47,7 +47,8 @@ final class SampleFile {
             return DataTables.parseTable(
                     text,
                     names -> names.stream().anyMatch(KEY_PATH.asMatchPredicate()),
-                    "key paths such as model.seeds.0.count");
+                    "key paths such as model.seeds.0.count",
+                    false);
         } catch (InvalidInputException exception) {
             throw new InvalidInputException(file + ": " + exception.getMessage(), exception);
         }

@@ -141,10 +141,16 @@ final class TrackedParameter implements Parameter {
                     text,
                     names -> names.stream()
                             .anyMatch(name -> knownColumnNames.stream().anyMatch(name::equalsIgnoreCase)),
-                    "a column named '" + String.join("' or '", knownColumnNames) + "'");
+                    "a column named '" + String.join("' or '", knownColumnNames) + "'",
+                    findScenarioVersion() <= ScenarioHistory.THIRD_VERSION);
         } catch (InvalidInputException exception) {
             throw createError(String.valueOf(exception.getMessage()));
         }
+    }
+
+    /** Only the {@code [model]} table has the history, and the other nodes that of a new run. */
+    private int findScenarioVersion() {
+        return parent == null ? history.version() : Math.min(history.version(), parent.findScenarioVersion());
     }
 
     @Override
