@@ -15,11 +15,11 @@ executions differ, and no other fault marks a tick, not even a model exception i
 worker can cause.
 
 Waiting in every case would hang a run on an exception that every worker throws. So 20 consecutive failures of a primary at one
-uncommitted tick, under one coordinator, fail the run without a mark. Failed restores do not count. Telling read errors from
-decoding errors turned out to be unnecessary, since both now move the shard.
+uncommitted tick, under one coordinator, fail the run without a mark. Read errors do not count. The first fix did not tell them from
+decoding errors, so a checkpoint that no worker could decode made the run wait forever; `DamagedFileTest` showed that.
 
-**Test** `WorkerExceptionTest`. Eight of its ten cases fail without the fix; the other two require that a run still fails if no
-worker can execute its tick.
+**Test** `WorkerExceptionTest`. It also requires that a run still fails if no worker can execute its tick or decode its
+checkpoint.
 
-**Cost** An exception that recurs everywhere takes 20 s or more to fail its run. A model that cannot be loaded on any worker, or a
-checkpoint that none can decode, makes the run wait instead of failing.
+**Cost** An exception that recurs everywhere takes 20 s or more to fail its run. A model that cannot be loaded on any worker
+makes the run wait instead of failing.

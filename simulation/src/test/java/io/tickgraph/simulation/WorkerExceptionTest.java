@@ -63,6 +63,18 @@ class WorkerExceptionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void failsRunIfNoWorkerCanDecodeCheckpoint(int machineCount) {
+        try (var script = new ScriptedRun(1, AUDIT_VARIANT, machineCount)) {
+            script.runUntilTick(100);
+            script.cluster.engine.failure = new IOException("Unknown state format");
+            injectFailures(script, "restoreState", Integer.MAX_VALUE);
+            restartWorkers(script);
+            assertFailsWithoutSuspectTick(script, "Cannot restore");
+        }
+    }
+
     @Test
     void marksNoTickAfterModelExceptionInReplay() {
         try (var script = new ScriptedRun(1, AUDIT_VARIANT, 1)) {

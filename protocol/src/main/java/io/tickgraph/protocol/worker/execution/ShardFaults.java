@@ -155,6 +155,7 @@ final class ShardFaults {
                 setFault(tick, message, Report.Fault.Kind.CORRUPTION);
             case CorruptStateException _ -> coordinator.reportCorruption(shard, tick, message);
             case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
+            case StateDecodingException _ -> handleUnexpectedFailure(tick, failure);
             case IOException _ -> store.dropDamagedReplica(shard, failure);
             case ModelException _ -> setFault(tick, message, Report.Fault.Kind.selectForResult(replaysAll));
             default -> handleUnexpectedFailure(tick, failure);

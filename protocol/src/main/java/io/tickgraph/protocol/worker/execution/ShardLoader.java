@@ -112,11 +112,14 @@ public final class ShardLoader {
                 try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
                     checkpoint.verifyBlocks(run.runKey(), shard);
                 }
+                if (attempt == 2 && exception instanceof StateDecodingException) {
+                    throw exception;
+                }
                 if (attempt == 2) {
                     // No IOException, which would replace the replica by an equal copy without end.
                     throw new ExecutorLostException(
-                            "Cannot restore a checkpoint with valid checksums; check the worker's disk, and that all "
-                                    + "workers run one release: " + exception.getMessage(),
+                            "Cannot restore a checkpoint with valid checksums; check the worker's disk: "
+                                    + exception.getMessage(),
                             ExecutorLostException.Kind.LOCAL);
                 }
             }
@@ -128,7 +131,7 @@ public final class ShardLoader {
         ShardExecutor executor = model.createExecutor(shard, topology.getSegment());
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
             CheckpointFile.Reader reader = checkpoint.openReader(run.runKey(), shard);
-            executor.restoreState(reader.state());
+            StateDecodingException.restoreState(executor, reader.state());
             return new LoadedShard(executor, topology, pinned, reader.header());
         } catch (IOException | RuntimeException | Error failure) {
             executor.close();
