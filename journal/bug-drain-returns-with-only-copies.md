@@ -13,5 +13,5 @@ has one. A lost graph or history, which used to hold every drain, is now ignored
 **Test:** `ClusterSizeTest.drainAwaitsUnreachableHolderOfResults`,
 `StoredDataRoutesTest.drainAwaitsUnreachableWorkerThatMayHaveTheOnlyReplica`.
 
-**Cost:** the drain of a dead worker takes effect at once, but the command waits for as long as any referenced blob is lost. It
-names the unreachable workers.
+**Cost:** the drain of a dead worker takes effect at once, but the command waits for as long as a referenced blob other than a
+[recomputable snapshot](bug-drain-of-lost-machine-never-ends.md) is lost. It names the unreachable workers.

@@ -14,6 +14,15 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A replaced coordinator whose old machine boots again takes the vote at its replacement's next restart. Seen once.
 - `cluster init` names non-voters by position, so removing the first renames the others while they run.
 - A first `cluster start` that is killed before it stores `bootstrapped` leaves a cluster for which a later start may create a new log.
+- `drain --undo` while the workers are down leaves a run with one replica until two machines are live. Seen once.
+- A drain to one machine exits with 0 and leaves runs with `verify = "all"` paused. Seen once.
+- `cluster start` exits with 0 when every coordinator refuses an upgrade; the cause is only in their logs. Seen once.
+- An upgrade registers the last run's workers even if they were removed, so new runs pause until those are drained.
+- `UpgradeCheck` may refuse for good a cancelled run of 0.2.0 that already lacked outputs, or a voter with an old disk.
+- If 0.1.0 sealed an output part across a fork tick, `conflictsWithOutputs` would refuse its repair.
+- A gap that format version 3 left after a run's last output part is undetected unless a later snapshot exists.
+- While a catalog page is missing everywhere, submissions get 503. Leaders that restart every 45 s postpone repairs.
+- A copy of a running single coordinator can have a witness that is newer than its log, and then halts.
 - Slurm: the loss of one of the first four nodes before `bootstrap`, or one failed `status`, ends the job.
 
 ## Runs
@@ -47,10 +56,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A repeated JSON key and an unknown query parameter are accepted. Seen once.
 - `export` into another run's results directory is not refused.
 - Python's `fork_at_tick(date)` needs the parent's calendar, so its retry after the parent's deletion gets 404.
-- A SNAP comment with a tab, or a KONECT size line with two numbers, disables the truncation check. Seen once.
 - Two stray quotes in a text column join the rows between them, which is valid RFC 4180. Seen once.
 - Among people attributes, `3.60610E+14` is accepted as an integer, and the codes `1E2` and `100` merge. Seen once.
-- `--format sociopatterns` with the header `a,b,t` takes `b` and `t` as the ids. Seen once.
 
 ## Not tested independently
 

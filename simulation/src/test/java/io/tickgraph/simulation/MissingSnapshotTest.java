@@ -52,8 +52,9 @@ class MissingSnapshotTest {
                     .flatMap(List::stream)
                     .toList());
             script.runFor(20 * SECOND_NANOS);
-            assertTrue(getService(script)
-                    .areBlobsReplicated(script.cluster.commitLog.getState(), script.cluster.workers.getFirst().name));
+            for (String workerName : List.of(script.cluster.workers.getFirst().name, "unreachable")) {
+                assertTrue(getService(script).areBlobsReplicated(script.cluster.commitLog.getState(), workerName));
+            }
 
             int finalTick = script.getRun(1).getCommittedTick();
             assertTrue(isMissing(script, finalTick));

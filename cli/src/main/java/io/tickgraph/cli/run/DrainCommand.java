@@ -5,6 +5,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.server.api.DrainStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -45,10 +46,7 @@ public final class DrainCommand extends ClientCommand {
             String message = workerName + " executes " + worker.shardCount() + " shards and holds "
                     + worker.replicaCount() + " replicas"
                     + (worker.blobsReplicated() ? "" : "; graphs and results are being copied to other workers")
-                    + (isEmpty || worker.unreachableWorkers().isEmpty()
-                            ? ""
-                            : ". Unreachable: " + String.join(", ", worker.unreachableWorkers())
-                                    + ". Start them, or drain those that will not return");
+                    + (isEmpty ? "" : describeUnreachableWorkers(worker.unreachableWorkers()));
             if (!message.equals(shownMessage)) {
                 System.err.println(message);
                 shownMessage = message;
@@ -58,5 +56,16 @@ public final class DrainCommand extends ClientCommand {
             }
             backoff.sleepBeforeRetry();
         }
+    }
+
+    private String describeUnreachableWorkers(List<String> names) {
+        if (names.contains(workerName)) {
+            return ". Unreachable: " + String.join(", ", names) + ". " + workerName
+                    + " may have the only copy of a graph, a result or a replica. Start it, or interrupt this command if"
+                    + " it will not return; the drain is already in effect";
+        }
+        return names.isEmpty()
+                ? ""
+                : ". Unreachable: " + String.join(", ", names) + ". Start them, or drain those that will not return";
     }
 }

@@ -2,7 +2,6 @@ package io.tickgraph.protocol.admission;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
@@ -125,13 +124,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
     /** The committed state of any other run is never deleted to free disk space. */
     static boolean isCheapToRecompute(RunRecord run) {
         return run.activity().timings().sumExecutionNanos() < MAX_DISCARDED_EXECUTION_NANOS
-                && (run.getCommittedTick() < 0 || run.isInternal() || isReproducible(run));
-    }
-
-    /** An earlier release may have applied a rule that this one has corrected, or accepted an irreproducible jar. */
-    private static boolean isReproducible(RunRecord run) {
-        return run.lifecycle().recomputesOutputs()
-                && run.getSpec().listLineage().stream().allMatch(spec -> StoredVersion.isCurrent(spec.scenarioJson()));
+                && (run.getCommittedTick() < 0 || run.isInternal() || run.isReproducible());
     }
 
     /** Returns whether {@code run} has a higher priority than {@code other}, or the same one and was overtaken by it. */

@@ -84,6 +84,14 @@ final class BlobReferences {
         return groups;
     }
 
+    /** Returns those of the derived groups whose loss only delays a request: the snapshots of reproducible runs. */
+    Set<List<BlobRef>> listReproducibleSnapshots(ClusterState state) {
+        return streamRuns(state)
+                .filter(RunBlobs::isReproducible)
+                .flatMap(run -> run.snapshots().stream())
+                .collect(Collectors.toSet());
+    }
+
     /** Returns those of the derived groups that only shorten recomputations: the automatic snapshots. */
     static List<List<BlobRef>> listOptionalGroups(ClusterState state) {
         return state.runs().stream()

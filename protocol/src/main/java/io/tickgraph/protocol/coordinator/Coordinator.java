@@ -348,12 +348,15 @@ public final class Coordinator implements Node, ClusterService {
     public boolean areBlobsReplicated(ClusterState state, String workerName) {
         // A lost blob stays referenced, and must not keep a drain from ending unless the worker may be its holder.
         boolean omitsMissingBlobs = catalog.hasInventory(workerName);
+        Set<List<BlobRef>> reproducibleSnapshots = references.listReproducibleSnapshots(state);
         int minMachineCount = WorkerRegistry.limitReplicaCount(state, Submission.COMMIT_COPY_COUNT);
         return references.isComplete(state)
                 && Stream.concat(
                                 references.listInputGroups(state).stream(),
                                 references.listDerivedGroups(state).stream())
-                        .map(group -> omitsMissingBlobs ? omitMissingBlobs(group) : group)
+                        .map(group -> omitsMissingBlobs || reproducibleSnapshots.contains(group)
+                                ? omitMissingBlobs(group)
+                                : group)
                         .allMatch(group -> catalog.isFullyReplicated(group, minMachineCount));
     }
 

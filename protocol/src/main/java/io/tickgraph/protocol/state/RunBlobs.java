@@ -11,4 +11,5 @@ public record RunBlobs(
         List<List<BlobRef>> snapshots,
         List<BlobRef> outputParts,
         boolean recomputesOutputs,
+        boolean isReproducible,
         boolean hasOutputDefect) {}

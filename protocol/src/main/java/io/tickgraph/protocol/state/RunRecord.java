@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.List;
 
 /**
@@ -77,7 +78,15 @@ public record RunRecord(
                 archive.snapshots().stream().map(Archive.Snapshot::shards).toList(),
                 archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
                 lifecycle.recomputesOutputs(),
+                isReproducible(),
                 OutputCoverage.findDefect(this).isPresent());
+    }
+
+    /** An earlier release may have applied a rule that this one has corrected, or accepted an irreproducible jar. */
+    public boolean isReproducible() {
+        // No fork is older than the run from tick 0.
+        return lifecycle.recomputesOutputs()
+                && StoredVersion.isCurrent(getSpec().listLineage().getLast().scenarioJson());
     }
 
     /** Returns whether the run was retired before its last output rows were stored, so that they must be recomputed. */
