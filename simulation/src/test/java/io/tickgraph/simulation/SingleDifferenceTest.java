@@ -59,7 +59,13 @@ class SingleDifferenceTest {
     @MethodSource("generateSeeds")
     void failsAfterCoordinatorChangeAndDiscard(long seed) {
         try (var script = startRun(seed)) {
-            reportDifferentCount(script);
+            TrackingEngine engine = script.cluster.engine;
+            engine.miscountingShard = 0;
+            // A replay can precede the next tick, and the coordinator would then fail the run before it is killed.
+            script.runUntil(
+                    "the tick after the different count, or the replay of that count",
+                    () -> engine.miscountingShard < 0
+                            && (hasStartedNextTick(engine) || engine.countPrograms(0, engine.miscountedTick) > 1));
             script.cluster.coordinators.forEach(Host::kill);
             script.runFor(2 * SECOND_NANOS);
             script.applyChange(new RunChange.DiscardTicks("Corrupt memory of another shard"));
@@ -130,8 +136,11 @@ class SingleDifferenceTest {
         TrackingEngine engine = script.cluster.engine;
         engine.miscountingShard = 0;
         script.runUntil(
-                "the tick after the different count",
-                () -> engine.miscountingShard < 0 && engine.countPrograms(1, engine.miscountedTick + 1) > 0);
+                "the tick after the different count", () -> engine.miscountingShard < 0 && hasStartedNextTick(engine));
+    }
+
+    private static boolean hasStartedNextTick(TrackingEngine engine) {
+        return engine.countPrograms(1, engine.miscountedTick + 1) > 0;
     }
 
     private static void assertFailsBefore(ScriptedRun script, int tick) {
