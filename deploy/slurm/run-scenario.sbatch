@@ -39,16 +39,20 @@ log_directory=$3/logs
 export TICKGRAPH_CLUSTER=$config_directory/cluster.json
 
 # A step deletes its own data after SIGTERM, because a cancelled job cannot start another step.
+# A node that maps its own name to a loopback address must listen on all interfaces.
 start_process() {
     local role=$1 host=$2
     # shellcheck disable=SC2016 # The step's shell expands the arguments.
     srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none \
-        bash -c 'trap : TERM; tickgraph "$1" --config "$2" --data-directory "$3"
+        bash -c 'trap : TERM
+            bind_options=()
+            if [[ $(getent ahosts "$4") =~ ^(127\.|::1[[:space:]]) ]]; then bind_options=(--bind 0.0.0.0); fi
+            tickgraph "$1" --config "$2" --data-directory "$3" "${bind_options[@]}"
             cat "$3"/model-output.log{.1,} 2>/dev/null; rm -rf "$3"' \
-        bash "$role" "$config_directory" "$data_directory_prefix-$role" &>"$log_directory/$role-$host.log" &
+        bash "$role" "$config_directory" "$data_directory_prefix-$role" "$host" &>"$log_directory/$role-$host.log" &
 }
 
-# A run's replica count is fixed at submission, by the machines that are live then.
+# A run's replica count depends on the machines that have joined.
 wait_for_workers() {
     local deadline=$((SECONDS + START_TIMEOUT_SECONDS)) worker_count=0
     while ((worker_count < ${#hosts[@]} && SECONDS < deadline)); do

@@ -1,6 +1,8 @@
 package io.tickgraph.systemtests;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
@@ -62,7 +64,7 @@ class HeapLimitTest extends SystemTestBase {
 
     @Test
     void stopsRunWhoseRowsExceedTheHeap() throws Exception {
-        Path jar = ModelJars.buildJar(writeModelSource(), createPath("jar"));
+        Path jar = ModelJars.buildJar(writeModelSource(8000), createPath("jar"));
         Path graph = generateGraph(6400, 64, "--mean-degree", 2);
         TestRun run = submitRun(createWorkload(
                 graph, "ticks = 1\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n"));
@@ -71,7 +73,26 @@ class HeapLimitTest extends SystemTestBase {
         assertRunCompletes(submitRun(createAuditWorkload(graph).withOverrides("ticks=3")));
     }
 
-    private Path writeModelSource() throws Exception {
+    /** Each tick has about 70 MB of rows, and the backpressure allows several ticks whatever the heap. */
+    @Test
+    void completesRunWhoseRowsOfSeveralTicksExceedTheHeap() throws Exception {
+        expectsHalt = true;
+        String worker = cluster.listWorkers().getFirst();
+        Path jar = ModelJars.buildJar(writeModelSource(1100), createPath("jar"));
+        TestRun run = submitRun(createWorkload(
+                generateGraph(6400, 64, "--mean-degree", 2),
+                "ticks = 30\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n"));
+        expectFailure(AssertionError.class, "the completion", () -> {
+            Polling.waitUntil(
+                    "the completion",
+                    run::getStatus,
+                    status ->
+                            status.hasSucceeded() || status.reason().contains("no room") || !cluster.isRunning(worker));
+            assertTrue(run.getStatus().hasSucceeded(), "The heap prevented the completion");
+        });
+    }
+
+    private Path writeModelSource(int rowCount) throws Exception {
         return Files.writeString(directory.resolve("RowsModel.java"), """
                 import io.tickgraph.api.*;
                 import java.util.List;
@@ -85,16 +106,19 @@ class HeapLimitTest extends SystemTestBase {
                         RowTable rows = builder.addRowTable("rows", "id", List.of(Column.ofInteger("value")));
                         return new VertexProgram() {
                             public void initialize(Vertex vertex) {
-                                for (int index = 0; index < 8000; index++) {
+                                update(vertex);
+                            }
+
+                            public void update(Vertex vertex) {
+                                vertex.stayActive();
+                                for (int index = 0; index < %d; index++) {
                                     vertex.emitRow(rows, Hashing.mix64(index + (vertex.getId() << 40)));
                                 }
                             }
-
-                            public void update(Vertex vertex) {}
                         };
                     }
                 }
-                """);
+                """.formatted(rowCount));
     }
 
     private static void waitForReason(TestRun run, String expectedText) throws Exception {

@@ -244,16 +244,15 @@ public final class RunResults {
         if (status.hasSucceeded()) {
             return;
         }
-        var backoff = new Backoff(MAX_POLL_INTERVAL);
-        long startNanos = System.nanoTime();
-        int outputTick;
-        while ((outputTick = client.getOutputs(runId).outputTick()) < tick) {
-            if (System.nanoTime() - startNanos > SEAL_TIMEOUT.toNanos()) {
-                throw new IOException("The output tables of run " + runId + " end at tick " + outputTick
-                        + ", before the selected tick " + tick
-                        + ". Select an earlier last tick, or repeat this later.");
-            }
-            backoff.sleepBeforeRetry();
+        int outputTick = SealWait.waitForOutputTick(
+                tick,
+                () -> client.getOutputs(runId).outputTick(),
+                () -> client.getRun(runId).committedTick(),
+                SEAL_TIMEOUT);
+        if (outputTick < tick) {
+            throw new IOException("The output tables of run " + runId + " end at tick " + outputTick
+                    + ", before the selected tick " + tick
+                    + ". Select an earlier last tick, or repeat this later.");
         }
     }
 
