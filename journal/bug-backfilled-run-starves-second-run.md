@@ -6,7 +6,8 @@
 
 **Cause.** A backfilled run records one overtaken run, and only that one could pre-empt it.
 
-**Fix.** It also yields to every older waiting run of its priority. A run that starts by pre-empting is still not marked as
+**Fix.** [Once that one has left the queue](bug-older-runs-preempt-fair-share-backfill.md), it yields to every older waiting run of
+its priority. A run that starts by pre-empting is still not marked as
 backfilled, so no cycle arises. The stored record is unchanged.
 
 **Test.** `AdmissionTest.backfilledRunYieldsToEveryRunThatItOvertook`.

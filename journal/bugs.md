@@ -3,6 +3,7 @@
 One file per bug. The [README](../README.md#known-issues) lists the open ones, and [leads](leads.md) what nobody has tried yet.
 
 - [An abandoned resumption undid a later pause](bug-abandoned-resume-undoes-pause.md)
+- [An abandoned upload registered a deleted graph again](bug-abandoned-upload-restores-deleted-graph.md)
 - [`--adjacent-only` dropped edges of a small graph](bug-adjacent-only-loses-edges.md)
 - [A backfilled run starved all but the first run that it overtook](bug-backfilled-run-starves-second-run.md)
 - [Processes listened on all interfaces on Debian](bug-binds-all-interfaces.md)
@@ -16,6 +17,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A classifier failed between two active ticks](bug-classifier-called-while-inactive.md)
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
+- [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
 - [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
 - [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
 - [Two workers with one name replaced each other without end](bug-container-workers-share-name.md)
@@ -25,14 +27,17 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A crash during a snapshot's installation left a log that could not be opened](bug-crash-during-snapshot-install.md)
 - [A crash while Ratis truncated a closed segment left a log that could not be opened](bug-crash-during-truncation.md)
 - [A damaged start-up cache stopped a process for good](bug-damaged-startup-cache-stops-process.md)
+- [Python cannot repeat a fork at a date after its parent's deletion (open)](bug-date-fork-retry-needs-parent.md)
 - [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
 - [A deferred update that adds 0 failed a correct jar](bug-deferred-update-adds-zero.md)
 - [A replaced payload failed a correct jar](bug-deferred-update-replaces-broadcast.md)
+- [A deleted working directory made a cluster refuse every jar](bug-deleted-working-directory-refuses-jars.md)
 - [A partition of a Delta Lake table was imported with its deleted rows](bug-delta-partition-accepted.md)
 - [A derived random stream drew the declared one's values](bug-derived-stream-key-ignored.md)
 - [A run that could never start discarded a higher run's state without end](bug-disk-stalled-run-discards-higher-run.md)
 - [A drain that left two machines never returned](bug-drain-hangs-below-three-machines.md)
 - [A pre-empted run held a drain](bug-drain-hangs-on-preempted-run.md)
+- [The drain of a lost machine waited for a snapshot](bug-drain-of-lost-machine-never-ends.md)
 - [A drain returned while the worker had the only copies](bug-drain-returns-with-only-copies.md)
 - [A drain within one of two machines never returned](bug-drain-small-cluster.md)
 - [The working directory's name changed the edges](bug-enclosing-directory-as-edge-column.md)
@@ -69,15 +74,23 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A group column's function was ignored](bug-group-column-function-ignored.md)
 - [A header cell with a line break was refused](bug-header-with-line-break.md)
 - [A run that could never continue pre-empted all lower runs without end](bug-heap-stalled-run-preempts-others.md)
+- [One hung disk stopped a run from storing its results](bug-hung-disk-blocks-export.md)
 - [Immunity through a seed into a susceptible state was refused](bug-immunity-through-seed-refused.md)
+- [A graph with a manifest above 15 MiB imports, but cannot be uploaded (open)](bug-imported-graph-too-large-to-upload.md)
 - [A tiny infectivity attribute that a susceptibility offset was rounded up](bug-infectivity-attribute-clamped-silently.md)
 - [The lower tail of an infectivity attribute failed the run](bug-infectivity-attribute-tail-fails-run.md)
 - [Extreme infectivities were clamped](bug-infectivity-clamped-silently.md)
 - [A kill during a graph's replacement left neither graph](bug-interrupted-replacement-destroys-graph.md)
 - [The common pool changed a jar's results](bug-jar-common-pool-differs.md)
+- [A lookup table was refused as an iteration](bug-jar-lookup-table-refused.md)
+- [Hashing an object loaded its optional dependencies](bug-jar-optional-dependency-hash.md)
 - [A jar's output preceded the run id](bug-jar-print-corrupts-run-id.md)
+- [Triggers were refused as the keys of a hash table](bug-jar-trigger-key-refused.md)
 - [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)
+- [A miscalculation is committed under the default `verify` (open)](bug-k3-miscalculation-is-committed.md)
+- [Some lost data is never recomputed (open)](bug-k8-lost-data-is-not-recomputed.md)
+- [A coordinator votes without the histories that it could not fetch (open)](bug-k9-voter-lacks-history.md)
 - [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
 - [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)
@@ -90,6 +103,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [The pandas header `0,1` was read as an edge](bug-known-k6-pandas-header.md)
 - [A misspelled key of a referenced file was ignored](bug-known-k6-referenced-key.md)
 - [A resumed sweep reused damaged or foreign results](bug-known-k7-sweep-reuses-damaged-parquet.md)
+- [A KONECT size line of two numbers disabled the truncation check](bug-konect-size-line-of-two-numbers.md)
 - [Large ended runs block their owner's submissions (open)](bug-large-finished-runs-block-submissions.md)
 - [A run with a large shard stayed paused although it fitted](bug-large-shard-fragmentation.md)
 - [With `--header`, the header of a later part became an edge](bug-later-part-header-imported-as-edge.md)
@@ -102,12 +116,14 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
 - [One code became the labels `1` and `1.0`](bug-numeric-label-split-across-parts.md)
+- [Older runs pre-empted another owner's run that was ahead of them](bug-older-runs-preempt-fair-share-backfill.md)
 - [A run paused for good when its only machine was replaced](bug-one-machine-replaced.md)
 - [A run that preceded the only worker's heartbeat never started](bug-one-machine-submit-before-worker.md)
 - [A coordinator that could not reach the commit log kept its runs](bug-one-way-partition-freezes-run.md)
 - [The recovery from outdated coordinators halted on a worker's witness](bug-outdated-procedure-halts-on-worker-witness.md)
 - [Processes executed the previous build from the start-up cache](bug-outdated-startup-cache-used.md)
 - [Results replaced a user's file](bug-output-overwrites-input-file.md)
+- [Output rows of consecutive ticks end a worker with a small heap (open)](bug-output-rows-of-several-ticks-end-worker.md)
 - [Overlapping repairs deleted output rows](bug-overlapping-output-repairs-drop-rows.md)
 - [The header `sender,recipient,0` became an edge](bug-pandas-count-header-as-edge.md)
 - [Parquet durations arrived in their storage unit](bug-parquet-duration-raw-units.md)
@@ -116,6 +132,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A pandas range index of ids was missed](bug-parquet-range-index-misread.md)
 - [Unnamed index levels reversed all edges](bug-parquet-unnamed-multiindex-reverses-edges.md)
 - [A part that ended after its comments was accepted](bug-part-truncated-to-comments-accepted.md)
+- [A worker that reached no other worker stopped forks](bug-partition-blocks-forks.md)
 - [`--partition-by` split a value needlessly](bug-partition-by-splits-needlessly.md)
 - [A part with reordered columns had its edges reversed](bug-parts-column-order-reverses-edges.md)
 - [A run that only an idle cluster admitted waited behind any paused run](bug-paused-run-blocks-queue.md)
@@ -127,8 +144,11 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`read_ticks` lacked the counters that a fork adds](bug-python-ticks-lack-fork-counters.md)
 - [One rack held every copy of a graph file](bug-rack-holds-all-graph-copies.md)
 - [A run on a busy cluster had all replicas in one rack](bug-rack-run-placed-in-one-rack.md)
+- [One read-only disk stopped forks and exports](bug-read-only-disk-blocks-forks.md)
+- [`read_table` timed out on a healthy long run](bug-read-table-times-out-on-long-run.md)
 - [A threshold by group ended every coordinator](bug-regional-threshold-kills-coordinators.md)
 - [An oversized commit was retried forever](bug-regional-threshold-never-commits.md)
+- [A new host name paused every run of a cluster of one machine](bug-renamed-worker-pauses-all-runs.md)
 - [A repeated vaccine was given in every tick](bug-repeated-vaccine-doses-every-tick.md)
 - [A requested snapshot of the final tick was dropped](bug-requested-final-snapshot-evicted.md)
 - [After a restart, a run committed on one machine of three](bug-restart-commits-on-one-machine.md)
@@ -139,6 +159,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
 - [An outdated log grew past the sequence that a worker had seen](bug-rollback-guard-counts-own-proposals.md)
 - [Ids rounded to six digits merged people](bug-rounded-ids-merged.md)
+- [Rows below the limit end a worker with a small heap (open)](bug-rows-below-limit-end-worker.md)
 - [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
 - [`run --output` gave up in an outage after the run](bug-run-output-exits-in-outage.md)
 - [Samples refused two documented date forms](bug-samples-refuse-documented-dates.md)
@@ -147,6 +168,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A seed of an exposed person was no case in `rt`](bug-seed-missing-from-rt.md)
 - [A later seed changed earlier ticks](bug-seed-position-changes-earlier-ticks.md)
 - [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
+- [The Slurm job did not start on nodes whose name is a loopback address](bug-slurm-job-fails-on-debian-hosts.md)
+- [The time of SocioPatterns rows was read as an id](bug-sociopatterns-time-as-id.md)
 - [Split parts with names as ids could not be imported](bug-split-parts-with-names.md)
 - [A delayed deletion removed a graph that was registered later](bug-stale-delete-removes-registered-graph.md)
 - [`cluster start` through another path broke a running cluster](bug-start-through-other-path-breaks-cluster.md)
@@ -168,7 +191,10 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A replaced vaccine inherited another's dose records](bug-U2.md)
 - [A replicate without events peaked in tick 0](bug-U3.md)
 - [Thousands of `count` seeds ended a worker](bug-u4-count-seeds-end-worker.md)
+- [The dashboard and the events reported faults that had not happened](bug-u5-false-states.md)
+- [The dashboard listed other runs, and showed the values of other ticks](bug-u6-wrong-values.md)
 - [A stalled fsync ended a coordinator](bug-u7-stalled-disk-ends-coordinator.md)
+- [One unreadable disk stopped every new run](bug-unreadable-disk-blocks-runs.md)
 - [Intact blob files were deleted because they could not be opened](bug-unreadable-last-copies-deleted.md)
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)

@@ -7,7 +7,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 
 - A failed run's output parts are not recomputed, so their placement across racks matters more than for other runs.
   `BlobCollector.trimSurplus` could reduce copies in several racks to one rack.
-- `ShardFaults` drops a replica's checkpoint after one transient `IOException`, which is a loss for a run that cannot be recomputed.
+- `ShardFaults` drops a replica's checkpoint after three failed reads in a row, which is a loss for a run that cannot be recomputed.
 - `ArchiveMaintainer.findOutputRepair` starts nothing while the run has another recomputation, so continuous exports postpone a repair.
 - A restarted coordinator fetches the state again and again if over 4,096 batches or 16 MiB are committed during each transfer.
 - Ratis computes a received snapshot's MD5 from memory, so silent corruption on disk is noticed only after the log was purged.
@@ -38,6 +38,12 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - `GroupColumn` with a category attribute and its own function does not check the label index.
 - The scheduler cannot see that a memory stall is due to the heap, so each lower run may be suspended once in vain.
 - A run whose estimate exceeds the disks can pause although two copies would fit.
+- A large run stayed first in the queue after the earlier runs were cancelled, beside one run of 4% of the memory. Seen once per build.
+- A stored jar run that reads the common pool's parallelism now gets 1, so its replay may differ.
+- If no healthy worker has spare memory, a hung disk's primaries stay, and an export waits without a reason.
+- A hung page fault in a mapped blob and a hung deletion are not timed. Coordinators' disks are not monitored.
+- After its backoff, an unreadable worker may get replicas again, and count as a durable copy until its next read.
+- No test asserts that `first_suspect_tick` is exactly the first wrong tick, other than tick 0.
 
 ## Forks and sweeps
 

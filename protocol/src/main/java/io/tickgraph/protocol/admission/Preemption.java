@@ -106,7 +106,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                         && state.getUserRun(other).id() != state.getUserRun(run).id())
                 .filter(other -> other.lifecycle().phase().isTerminal()
                         ? other.lifecycle().isActive()
-                        : wasOvertaken(run, other) && !isCheapToRecompute(other))
+                        : wasOvertaken(state, run, other) && !isCheapToRecompute(other))
                 .<Command>map(other -> new Command.DeleteRun(other.id()))
                 .toList();
         ClusterState laterState = STATE_MACHINE.apply(state, new Command.Batch(deletions));
@@ -130,7 +130,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
     /** Returns whether {@code run} has a higher priority than {@code other}, or the same one and was overtaken by it. */
     static boolean hasPrecedence(ClusterState state, RunRecord run, RunRecord other) {
         int rankDifference = comparePriorities(state, run, other);
-        return rankDifference > 0 || (rankDifference == 0 && wasOvertaken(run, other));
+        return rankDifference > 0 || (rankDifference == 0 && wasOvertaken(state, run, other));
     }
 
     static int comparePriorities(ClusterState state, RunRecord run, RunRecord other) {
@@ -138,11 +138,19 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                 - state.getLabels(other).priority().getRank();
     }
 
-    /** A backfilled run records only the first run that it overtook. It has also overtaken the older runs that wait. */
-    private static boolean wasOvertaken(RunRecord run, RunRecord other) {
+    /**
+     * A backfilled run records only the first run that it overtook. Once that has left the queue, the older runs that
+     * wait stand for the others. Until then they may be behind both, by their owner's share.
+     */
+    private static boolean wasOvertaken(ClusterState state, RunRecord run, RunRecord other) {
         long overtakenRunId = other.submission().admission().overtakenRunId();
         return overtakenRunId == run.id()
-                || (overtakenRunId != 0 && run.id() < other.id() && QueueOrder.isWaiting(run));
+                || (overtakenRunId != 0
+                        && run.id() < other.id()
+                        && QueueOrder.isWaiting(run)
+                        && state.findRun(overtakenRunId)
+                                .filter(QueueOrder::isWaiting)
+                                .isEmpty());
     }
 
     /** A run whose stall has timed out would only stall again with the resources of {@code other}. */

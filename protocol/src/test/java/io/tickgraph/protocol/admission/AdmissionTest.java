@@ -614,6 +614,21 @@ class AdmissionTest {
         assertActiveRuns(largeId);
     }
 
+    @Test
+    void backfilledRunDoesNotYieldToOlderRunsThatWereBehindIt() {
+        submitRun("alice", Priority.NORMAL, 40, 1);
+        submitRun("alice", Priority.NORMAL, 40, 1);
+        scheduleRuns();
+        submitRun("alice", Priority.NORMAL, 40, 1);
+        submitRun("bob", Priority.NORMAL, 90, 1);
+        long smallId = submitRun("carol", Priority.NORMAL, 40, 1);
+        fixture.applyCommand(new Command.DeleteRun(1));
+        for (int round = 0; round < 3; round++) {
+            scheduleRuns();
+            assertActiveRuns(2, smallId);
+        }
+    }
+
     /** The paused run's files must stay. They leave room for the other run's replica, but not for its reservation. */
     @Test
     void pausedRunYieldsToARunThatOnlyAnIdleClusterAdmits() {
