@@ -18,6 +18,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
 - [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
+- [Two bootstraps replace each other's members (open)](bug-concurrent-bootstraps-livelock.md)
 - [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
 - [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
 - [Two workers with one name replaced each other without end](bug-container-workers-share-name.md)
@@ -196,6 +197,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A stalled fsync ended a coordinator](bug-u7-stalled-disk-ends-coordinator.md)
 - [One unreadable disk stopped every new run](bug-unreadable-disk-blocks-runs.md)
 - [Intact blob files were deleted because they could not be opened](bug-unreadable-last-copies-deleted.md)
+- [Runs deadlock on the heap for their unsealed rows (open)](bug-unsealed-rows-deadlock-runs.md)
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
 - [A run with `verify = "all"` that fitted was paused for good](bug-verify-all-standby-placement.md)

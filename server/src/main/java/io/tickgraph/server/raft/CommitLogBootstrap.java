@@ -27,8 +27,7 @@ public final class CommitLogBootstrap {
     private final Deadline deadline;
     private final Runnable onPoll;
 
-    private CommitLogBootstrap(
-            Map<String, HostAndPort> voterAddresses, PeerCaller caller, Deadline deadline, Runnable onPoll) {
+    CommitLogBootstrap(Map<String, HostAndPort> voterAddresses, PeerCaller caller, Deadline deadline, Runnable onPoll) {
         this.voterAddresses = voterAddresses;
         this.caller = caller;
         this.deadline = deadline;
@@ -50,7 +49,7 @@ public final class CommitLogBootstrap {
         }
     }
 
-    private boolean bootstrapVoters() throws IOException, InterruptedException {
+    boolean bootstrapVoters() throws IOException, InterruptedException {
         List<PeerReply.Status> statuses = fetchStatuses();
         if (hasMajority(statuses, CommitLogBootstrap::isReplicating) || isAnyUsed(fetchLogUsages())) {
             return false;
