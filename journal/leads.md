@@ -23,6 +23,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A gap that format version 3 left after a run's last output part is undetected unless a later snapshot exists.
 - While a catalog page is missing everywhere, submissions get 503. Leaders that restart every 45 s postpone repairs.
 - A copy of a running single coordinator can have a witness that is newer than its log, and then halts.
+- With `--bind` and a real address, other processes of a Debian host still connect to 127.0.1.1.
 - Slurm: the loss of one of the first four nodes before `bootstrap`, or one failed `status`, ends the job.
 
 ## Runs
@@ -44,6 +45,9 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A hung page fault in a mapped blob and a hung deletion are not timed. Coordinators' disks are not monitored.
 - After its backoff, an unreadable worker may get replicas again, and count as a durable copy until its next read.
 - No test asserts that `first_suspect_tick` is exactly the first wrong tick, other than tick 0.
+- The backpressure on unsealed rows grows with the worker count, but their heap limit is per worker.
+- `shouldImportElsewhere` discards an import whenever its worker is avoided, so a heavy import could alternate between workers.
+- A run is still reassigned needlessly after a worker's loss. `ValidatorProcess` blames the model if its JVM fails to start.
 
 ## Forks and sweeps
 
@@ -59,6 +63,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A live coordinator that never answers one request is waited for without limit. An outage during `run`'s upload ends it after
   `--retry-timeout`.
 - `check` counts status 500 and 424 of `/ticks` as unanswered, ignores counters that the reference lacks, and reads a missing one as 0.
+- `read_table` checks for suspect ticks before its wait for a seal, not after it.
 - A repeated JSON key and an unknown query parameter are accepted. Seen once.
 - `export` into another run's results directory is not refused.
 - Python's `fork_at_tick(date)` needs the parent's calendar, so its retry after the parent's deletion gets 404.
