@@ -1,4 +1,4 @@
-# Two bootstraps replace each other's members (open)
+# Two bootstraps replace each other's members
 
 **Found by** the independent test of the fixes, by a model.
 
@@ -8,10 +8,10 @@ The cluster works afterwards, and had no data yet.
 **Cause.** A regression of [the fix that made a bootstrap repeatable](bug-bootstrap-never-elects-after-pause.md): a call replaces
 any members but its own, before they can elect a leader.
 
-**Fix.** One attempt failed and was dropped: a random, doubling backoff before replacing running members. It passed the test
-below, but the real commands still created 50 logs in 60 s. The likely second cause, which is not confirmed, is that
-`callAllVoters` repeats a failed `Bootstrap` request on every voter without a backoff.
+**Fix.** A call replaces members only after the same ones have run for a random time of 2 to 4 s, which doubles, and it no longer
+repeats a refused request. A first attempt with the backoff alone passed the unit test, but the real commands still created 50 logs
+in 60 s. The calls can still replace each other several times before one waits.
 
-**Test.** `CommitLogBootstrapTest.awaitsTheElectionOfAnotherCallsMembers`, expected to fail. It shows only the first cause.
+**Test.** `CommitLogBootstrapTest`.
 
-**Cost.** None.
+**Cost.** A repeated bootstrap starts 2 to 4 s later.

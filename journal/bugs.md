@@ -18,7 +18,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
 - [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
-- [Two bootstraps replace each other's members (open)](bug-concurrent-bootstraps-livelock.md)
+- [Two bootstraps replace each other's members](bug-concurrent-bootstraps-livelock.md)
 - [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
 - [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
 - [Two workers with one name replaced each other without end](bug-container-workers-share-name.md)

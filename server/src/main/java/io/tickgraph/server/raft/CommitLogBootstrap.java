@@ -26,6 +26,7 @@ public final class CommitLogBootstrap {
     private final PeerCaller caller;
     private final Deadline deadline;
     private final Runnable onPoll;
+    private String requestFailure = "";
 
     CommitLogBootstrap(Map<String, HostAndPort> voterAddresses, PeerCaller caller, Deadline deadline, Runnable onPoll) {
         this.voterAddresses = voterAddresses;
@@ -55,8 +56,9 @@ public final class CommitLogBootstrap {
             return false;
         }
         List<String> memberIds = List.of();
+        var election = new ElectionWait();
         while (!statuses.stream().allMatch(CommitLogBootstrap::isReplicating)) {
-            if (needsNewMembers(statuses, memberIds)) {
+            if (needsNewMembers(statuses, memberIds) && election.hasTimedOut(statuses)) {
                 List<PeerReply.LogUsage> usages = fetchLogUsages();
                 if (isAnyUsed(usages)) {
                     return false;
@@ -69,13 +71,24 @@ public final class CommitLogBootstrap {
                 List<String> replacedIds = usages.stream()
                         .flatMap(usage -> usage.memberIds().stream())
                         .toList();
-                callAllVoters(new PeerRequest.Bootstrap(memberIds, replacedIds), PeerReply.Accepted.class);
+                requestMembers(new PeerRequest.Bootstrap(memberIds, replacedIds));
             }
             waitBeforeRetry(
-                    "The voters elected no leader; check that they can reach each other's Raft ports and write to their disks, and repeat this command");
+                    "The voters elected no leader; check that they can reach each other's Raft ports and write to their disks, and repeat this command"
+                            + requestFailure);
             statuses = fetchStatuses();
         }
         return !memberIds.isEmpty();
+    }
+
+    /** A failed request is not repeated, since it would replace the members that another call has created since. */
+    private void requestMembers(PeerRequest.Bootstrap request) throws InterruptedException {
+        try {
+            callVotersOnce(request, PeerReply.Accepted.class);
+            requestFailure = "";
+        } catch (ExecutionException exception) {
+            requestFailure = ". " + describeFailure(exception);
+        }
     }
 
     private static boolean isReplicating(PeerReply.Status status) {
@@ -116,6 +129,21 @@ public final class CommitLogBootstrap {
 
     private <R extends PeerReply> List<R> callAllVoters(PeerRequest request, Class<R> replyType)
             throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return callVotersOnce(request, replyType);
+            } catch (ExecutionException exception) {
+                waitBeforeRetry(describeFailure(exception));
+            }
+        }
+    }
+
+    private static @Nullable String describeFailure(ExecutionException exception) {
+        return Objects.requireNonNullElse(exception.getCause(), exception).getMessage();
+    }
+
+    private <R extends PeerReply> List<R> callVotersOnce(PeerRequest request, Class<R> replyType)
+            throws ExecutionException, InterruptedException {
         var calls = new ArrayList<Callable<R>>();
         voterAddresses.forEach((name, address) -> calls.add(() -> {
             try {
@@ -124,17 +152,12 @@ public final class CommitLogBootstrap {
                 throw new IOException("Coordinator " + name + " at " + address + ": " + exception, exception);
             }
         }));
-        while (true) {
-            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-                var replies = new ArrayList<R>();
-                for (Future<R> call : executor.invokeAll(calls)) {
-                    replies.add(call.get());
-                }
-                return replies;
-            } catch (ExecutionException exception) {
-                waitBeforeRetry(Objects.requireNonNullElse(exception.getCause(), exception)
-                        .getMessage());
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            var replies = new ArrayList<R>();
+            for (Future<R> call : executor.invokeAll(calls)) {
+                replies.add(call.get());
             }
+            return replies;
         }
     }
 

@@ -1,11 +1,11 @@
 package io.tickgraph.server.raft;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.server.config.HostAndPort;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +18,19 @@ import org.junit.jupiter.api.Test;
 class CommitLogBootstrapTest {
     private final AtomicInteger requestCount = new AtomicInteger();
     private final AtomicInteger pollCount = new AtomicInteger();
+    private boolean refusesRequests;
 
-    /** Expected to fail: see journal/bug-concurrent-bootstraps-livelock.md. */
     @Test
     void awaitsTheElectionOfAnotherCallsMembers() throws Exception {
         assertTrue(bootstrapVoter(5));
-        expectFailure(AssertionError.class, "but was: <2>", () -> assertEquals(1, requestCount.get()));
+        assertEquals(1, requestCount.get());
+    }
+
+    @Test
+    void doesNotRepeatARefusedRequest() throws Exception {
+        refusesRequests = true;
+        assertTrue(bootstrapVoter(5));
+        assertEquals(1, requestCount.get());
     }
 
     @Test
@@ -41,6 +48,9 @@ class CommitLogBootstrapTest {
             return switch (request) {
                 case PeerRequest.Bootstrap _ -> {
                     requestCount.incrementAndGet();
+                    if (refusesRequests && requestCount.get() == 1) {
+                        throw new IOException("A already has a commit log");
+                    }
                     yield new PeerReply.Accepted();
                 }
                 case PeerRequest.GetLogUsage _ -> new PeerReply.LogUsage(memberIds, false);
