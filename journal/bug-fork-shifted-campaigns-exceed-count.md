@@ -8,8 +8,8 @@ fork that removed the second of two started campaigns and edited the first was r
 **Cause.** The [earlier fix](bug-fork-moved-and-edited-vaccination-exceeds-count.md) took any vaccination at the old index for the
 started one, and suspected entries that had kept their own index.
 
-**Fix.** The entry at the old index must have the same `start`, or have ended. Only entries that are new at their index are
-suspected.
+**Fix.** The entry at the old index must have the same `start`, or have ended. Entries that
+[continue the campaign at their index](bug-fork-removed-campaign-shifts-next-exceeds-count.md) are not suspected.
 
 **Test.** `ForkRulesTest.refusesChangeThatCannotBeConverted` and `convertsInheritedValues`.
 

@@ -60,6 +60,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fork recounted the cases of shared ticks](bug-fork-recounts-cases-of-shared-ticks.md)
 - [A fork read a gauge's changes as events](bug-fork-redefines-gauge-as-events.md)
 - [A fork made recovered people susceptible without their immunity](bug-fork-reinfection-without-immunity.md)
+- [A vaccination that took the index of an ended one exceeded its count](bug-fork-removed-campaign-shifts-next-exceeds-count.md)
 - [A fork that replaced first doses by second doses gave none](bug-fork-replaced-to-campaign-gives-no-doses.md)
 - [A fork's request id ignored the parent](bug-fork-request-id-ignores-parent.md)
 - [A repeated fork got 404 after its parent's deletion](bug-fork-retry-after-parent-deletion.md)
@@ -86,6 +87,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A lookup table was refused as an iteration](bug-jar-lookup-table-refused.md)
 - [Hashing an object loaded its optional dependencies](bug-jar-optional-dependency-hash.md)
 - [A jar's output preceded the run id](bug-jar-print-corrupts-run-id.md)
+- [A jar that copied an identity map with `putAll` completed](bug-jar-putall-of-identity-map-completes.md)
 - [Triggers were refused as the keys of a hash table](bug-jar-trigger-key-refused.md)
 - [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)

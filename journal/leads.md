@@ -35,6 +35,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - After a restart of its coordinator without workers, a run stays `RUNNING` for longer than one second. A `COMPLETED` run shows a
   pause reason while it stores its final snapshot.
 - SIGTERM could count as a jar's second crash, because `JarSupervisor.close` kills children just before the event loop stops.
+- `replaceAll` and `removeIf` iterate over a table with identity keys without a check, so only the second execution can notice.
 - A jar's process takes its graph checksum from the bytes that it receives, so a flip during that transfer is missed.
 - `GroupColumn` with a category attribute and its own function does not check the label index.
 - The scheduler cannot see that a memory stall is due to the heap, so each lower run may be suspended once in vain.

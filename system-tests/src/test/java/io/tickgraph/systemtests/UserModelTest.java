@@ -28,7 +28,7 @@ class UserModelTest extends SystemTestBase {
             var table = new java.util.HashMap<int[], Integer>();
             for (int index = 0; index < 100; index++) table.put(new int[0], index);
             var copy = new java.util.LinkedHashMap<int[], Integer>();
-            copy.putAll(table);
+            table.replaceAll((key, index) -> copy.computeIfAbsent(key, absentKey -> index));
             var order = java.util.List.copyOf(copy.values());
             """;
 

@@ -3,6 +3,8 @@ package io.tickgraph.engine.scenario;
 import static io.tickgraph.engine.scenario.ScenarioTest.GRAPH;
 import static io.tickgraph.engine.testing.JdkTools.runTool;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
 import java.io.IOException;
@@ -52,6 +54,26 @@ public class ValidJarTest {
                 """);
 
         assertEquals("9", configureModel(directory));
+    }
+
+    @Test
+    void copiesLookupTableOnlyIntoATableWithItsOwnOrder() throws IOException {
+        String members = """
+                static class Holder {
+                    Map<Object, Integer> copy = new %s<>();
+                    Holder(Map<Object, Integer> table) { copy.putAll(table); }
+                }
+                """;
+        String statements = """
+                var table = new IdentityHashMap<Object, Integer>(Map.of(Long.class, 8, Byte.class, 1));
+                result = new Holder(table).copy.get(Long.class);
+                """;
+        buildJar(members.formatted("IdentityHashMap"), statements);
+        assertEquals("8", configureModel(directory));
+
+        buildJar(members.formatted("LinkedHashMap"), statements);
+        Throwable error = assertThrows(Throwable.class, () -> configureModel(directory));
+        assertTrue(error.toString().contains("Iterating over an IdentityHashMap"), error.toString());
     }
 
     @Test

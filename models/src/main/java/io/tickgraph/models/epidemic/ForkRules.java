@@ -170,7 +170,8 @@ record ForkRules(Stage stage, Stage parent) {
                         entry, "move it from index " + other.index() + ", which identifies its people");
             }
             if (entry.parseTicks().firstTick() <= getForkTick()
-                    && listStartedVersions(entry).isEmpty()
+                    && !continuesStartedVersion(entry)
+                    && other.index() != entry.index()
                     && !keepsIndex(other)
                     && !DoseRecords.allowsRepeat(other.table())
                     && !listStartedVersions(other).isEmpty()) {
@@ -179,6 +180,13 @@ record ForkRules(Stage stage, Stage parent) {
                         + " or set 'start' to " + stage.firstTick() + " in a new one");
             }
         }
+    }
+
+    /** Returns whether a vaccination with the start of {@code entry} has started at its index. */
+    private boolean continuesStartedVersion(InterventionEntry entry) {
+        return listStartedVersions(entry).stream()
+                .anyMatch(version ->
+                        version.parseTicks().firstTick() == entry.parseTicks().firstTick());
     }
 
     /** Returns whether the fork's vaccination at the index of the parent's {@code entry} has its start, or has ended. */

@@ -79,6 +79,13 @@ final class CallChecks {
                     "virtual java/\\S+\\.(keySet|values|entrySet|keys|elements|iterator|spliterator|stream|parallelStream)\\(\\)",
                     "virtual java/\\S+\\.(forEach|toArray)\\("),
             CallRule.create(
+                    (code, _, _) -> code.dup2()
+                            .invokestatic(
+                                    Call.describeClass(IterationCheck.class),
+                                    "checkCopy",
+                                    MethodTypeDesc.of(CD_void, CD_Object, CD_Object)),
+                    "virtual java/\\S+\\.putAll\\(Ljava/util/Map;\\)"),
+            CallRule.create(
                     (code, _, _) -> code.dup()
                             .invokestatic(
                                     Call.describeClass(IterationCheck.class),

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.jar.runtime;
 
+import java.util.LinkedHashMap;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.Hashtable;
@@ -41,6 +42,13 @@ public final class IterationCheck {
             if (keys.size() > 1) {
                 checkTable(container, keys);
             }
+        }
+    }
+
+    /** Precedes {@code target.putAll(source)}. Only a linked table keeps the order of its source. */
+    public static void checkCopy(@Nullable Object target, @Nullable Object source) {
+        if (target instanceof LinkedHashMap) {
+            checkOrder(source);
         }
     }
 
