@@ -8,7 +8,7 @@ the runs, with either of two digests.
 **Cause.** `putAll` had no check. The check of the jar's constructors had hidden that until it was
 [removed](bug-jar-lookup-table-refused.md).
 
-**Fix.** `putAll` into a `LinkedHashMap` checks its source. Other targets have their own order.
+**Fix.** `putAll` checks its source, unless [the target has its own order](bug-jar-putall-through-wrapper-completes.md).
 
 **Test.** `ValidJarTest.copiesLookupTableOnlyIntoATableWithItsOwnOrder`. `UserModelTest` needs an iteration without a check, and
 now uses `replaceAll`.

@@ -67,6 +67,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A vaccination whose index went to a later campaign exceeded its count](bug-fork-shifted-campaigns-exceed-count.md)
 - [A fork's `ticks_per_day` turned birthdays into deaths](bug-fork-ticks-per-day-kills-everyone.md)
 - [A fork gave drawn transitions other targets](bug-fork-transition-index-changes-outcome.md)
+- [A fork that changes the start of two started vaccinations is refused](bug-fork-two-edited-starts-refused.md)
 - [A fork vaccinated more people than `count`](bug-fork-vaccination-exceeds-count.md)
 - [A full disk stopped the commit log, and so every deletion](bug-full-disk-blocks-deletion.md)
 - [Graph manifests did not count toward the commit log's limit](bug-graph-manifests-outside-state-limit.md)
@@ -88,6 +89,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Hashing an object loaded its optional dependencies](bug-jar-optional-dependency-hash.md)
 - [A jar's output preceded the run id](bug-jar-print-corrupts-run-id.md)
 - [A jar that copied an identity map with `putAll` completed](bug-jar-putall-of-identity-map-completes.md)
+- [A jar that copied an identity map into a wrapper completed](bug-jar-putall-through-wrapper-completes.md)
 - [Triggers were refused as the keys of a hash table](bug-jar-trigger-key-refused.md)
 - [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)

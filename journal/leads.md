@@ -24,6 +24,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - While a catalog page is missing everywhere, submissions get 503. Leaders that restart every 45 s postpone repairs.
 - A copy of a running single coordinator can have a witness that is newer than its log, and then halts.
 - With `--bind` and a real address, other processes of a Debian host still connect to 127.0.1.1.
+- `drain` ignores the lost snapshots of a jar with `verify = "sampled"`, and any whose files equal a reproducible run's.
 - Slurm: the loss of one of the first four nodes before `bootstrap`, or one failed `status`, ends the job.
 
 ## Runs
@@ -35,7 +36,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - After a restart of its coordinator without workers, a run stays `RUNNING` for longer than one second. A `COMPLETED` run shows a
   pause reason while it stores its final snapshot.
 - SIGTERM could count as a jar's second crash, because `JarSupervisor.close` kills children just before the event loop stops.
-- `replaceAll` and `removeIf` iterate over a table with identity keys without a check, so only the second execution can notice.
+- `replaceAll`, `removeIf`, `toString` and calls such as `super.values()` iterate over a table with identity keys without a check, so only the second execution can notice.
+- If the first overtaken run stays queued but cannot start, older runs cannot pre-empt the backfilled run.
 - A jar's process takes its graph checksum from the bytes that it receives, so a flip during that transfer is missed.
 - `GroupColumn` with a category attribute and its own function does not check the label index.
 - The scheduler cannot see that a memory stall is due to the heap, so each lower run may be suspended once in vain.
@@ -55,6 +57,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A stored run with `repeat = true` and `vaccine`, or with an unknown key in a range, probably cannot be forked or extended.
 - A fork that replaces a started campaign by one of higher `efficacy` may give its recipients no dose.
 - A table that one fork removes and the next adds again has rows of 0 for the ticks between. Seen once.
+- A susceptibility attribute with `max` above about 4e6 makes the lower tail of an infectivity attribute fail the run.
 - A threshold sweep validates its forks at tick 0, so one may be refused only after the parents have run.
 - `.sweep-id` is bound to an inode number, which a snapshot clone shares.
 - `--delete-runs` may delete a merged graph that a concurrent sweep, or a later upload by the user, needs.
@@ -65,6 +68,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
   `--retry-timeout`.
 - `check` counts status 500 and 424 of `/ticks` as unanswered, ignores counters that the reference lacks, and reads a missing one as 0.
 - `read_table` checks for suspect ticks before its wait for a seal, not after it.
+- `SealWait` has no timeout while a run commits and its seals keep failing.
 - A repeated JSON key and an unknown query parameter are accepted. Seen once.
 - `export` into another run's results directory is not refused.
 - Python's `fork_at_tick(date)` needs the parent's calendar, so its retry after the parent's deletion gets 404.

@@ -60,7 +60,7 @@ public class ValidJarTest {
     void copiesLookupTableOnlyIntoATableWithItsOwnOrder() throws IOException {
         String members = """
                 static class Holder {
-                    Map<Object, Integer> copy = new %s<>();
+                    Map<Object, Integer> copy = %s;
                     Holder(Map<Object, Integer> table) { copy.putAll(table); }
                 }
                 """;
@@ -68,12 +68,14 @@ public class ValidJarTest {
                 var table = new IdentityHashMap<Object, Integer>(Map.of(Long.class, 8, Byte.class, 1));
                 result = new Holder(table).copy.get(Long.class);
                 """;
-        buildJar(members.formatted("IdentityHashMap"), statements);
+        buildJar(members.formatted("new IdentityHashMap<>()"), statements);
         assertEquals("8", configureModel(directory));
 
-        buildJar(members.formatted("LinkedHashMap"), statements);
-        Throwable error = assertThrows(Throwable.class, () -> configureModel(directory));
-        assertTrue(error.toString().contains("Iterating over an IdentityHashMap"), error.toString());
+        for (String target : List.of("new LinkedHashMap<>()", "Collections.synchronizedMap(new LinkedHashMap<>())")) {
+            buildJar(members.formatted(target), statements);
+            Throwable error = assertThrows(Throwable.class, () -> configureModel(directory));
+            assertTrue(error.toString().contains("Iterating over an IdentityHashMap"), error.toString());
+        }
     }
 
     @Test

@@ -176,7 +176,7 @@ record ForkRules(Stage stage, Stage parent) {
                     && !DoseRecords.allowsRepeat(other.table())
                     && !listStartedVersions(other).isEmpty()) {
                 throw table.createError("this could be the started vaccination of index " + other.index()
-                        + ", which identifies its people. Keep that one at its index, and lift it by setting 'end';"
+                        + ", which identifies its people. Keep its index and its 'start', and lift it by setting 'end';"
                         + " or set 'start' to " + stage.firstTick() + " in a new one");
             }
         }

@@ -1,15 +1,17 @@
 package io.tickgraph.engine.jar.runtime;
 
-import java.util.LinkedHashMap;
 import java.lang.reflect.Modifier;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +47,16 @@ public final class IterationCheck {
         }
     }
 
-    /** Precedes {@code target.putAll(source)}. Only a linked table keeps the order of its source. */
+    /** Precedes {@code target.putAll(source)}. A wrapper or a class of the jar may keep the order of its source. */
     public static void checkCopy(@Nullable Object target, @Nullable Object source) {
-        if (target instanceof LinkedHashMap) {
+        boolean hasOwnOrder = (target instanceof HashMap && !(target instanceof LinkedHashMap))
+                || target instanceof SortedMap
+                || target instanceof EnumMap
+                || target instanceof IdentityHashMap
+                || target instanceof WeakHashMap
+                || target instanceof ConcurrentHashMap
+                || target instanceof Hashtable;
+        if (!hasOwnOrder) {
             checkOrder(source);
         }
     }
