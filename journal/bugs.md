@@ -114,6 +114,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [With `--header`, the header of a later part became an edge](bug-later-part-header-imported-as-edge.md)
 - [Short pauses of the leader postponed repairs without limit](bug-leader-pauses-postpone-output-repair.md)
 - [No run started while the leader was cut off from the workers](bug-leader-without-workers-starts-nothing.md)
+- [The chart's legend showed another tick after a resize](bug-legend-tick-after-resize.md)
 - [A life table's last row ignored its `n`](bug-life-table-last-row-ignores-n.md)
 - [Rows with a localized spreadsheet error were dropped as comments](bug-localized-error-row-dropped.md)
 - [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)

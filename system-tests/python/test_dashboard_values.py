@@ -25,6 +25,16 @@ window.fetch = async (url, options) => {
 };
 """
 
+# Narrows the chart, and records each later change of the legend's tick.
+RESIZE_CHART_SCRIPT = """
+const label = document.getElementById("curve-tick");
+window.shownTexts = [];
+new MutationObserver(() => window.shownTexts.push(label.textContent))
+  .observe(label, { childList: true, characterData: true, subtree: true });
+const chart = document.getElementById("chart");
+chart.style.width = `${chart.clientWidth - 40}px`;
+"""
+
 
 def set_committed_tick(page: Page, tick: int) -> None:
     page.transform_responses("/runs", f"(runs) => runs.map((run) => ({{ ...run, committed_tick: {tick} }}))")
@@ -90,3 +100,8 @@ def test_zoomed_chart_keeps_the_tick_under_the_cursor(page: Page, active_run: Ru
     page.wait_for_text("run-summary", "901,000 / ")
 
     assert page.read_text("curve-tick") == expected_text
+
+    original_width = plot.size["width"]
+    page.browser.execute_script(RESIZE_CHART_SCRIPT)
+    wait_until(lambda: plot.size["width"] < original_width - 20)
+    assert page.browser.execute_script("return window.shownTexts") == []

@@ -53,7 +53,8 @@ export class Chart {
     if (this.#plot.width !== width) {
       this.#plot.setSize({ width, height: HEIGHT });
     }
-    this.#renderValues(this.#plot);
+    // uPlot applies a new size, and moves its cursor to match, in a microtask.
+    queueMicrotask(() => this.#renderValues(this.#plot));
   }
 
   destroy() {
