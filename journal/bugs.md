@@ -96,6 +96,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A miscalculation is committed under the default `verify` (open)](bug-k3-miscalculation-is-committed.md)
 - [Some lost data is never recomputed (open)](bug-k8-lost-data-is-not-recomputed.md)
 - [A coordinator votes without the histories that it could not fetch (open)](bug-k9-voter-lacks-history.md)
+- [A fault test waited for a pause that a snapshot made unnecessary](bug-kill-at-snapshot-tick-skips-pause.md)
 - [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
 - [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)

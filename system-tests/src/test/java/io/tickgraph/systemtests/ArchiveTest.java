@@ -8,11 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Exports, forks and output tables. */
@@ -54,8 +52,8 @@ class ArchiveTest extends SystemTestBase {
         TestRun run = startAuditRun(1, 5);
         // A log that still starts at tick 0 is a complete replica.
         run.waitForLogTruncation();
-        int snapshotCount = Math.max(3, listSnapshotTicks(run).size() + 1);
-        Polling.waitUntil("automatic snapshots", () -> listSnapshotTicks(run).size() >= snapshotCount);
+        int snapshotCount = Math.max(3, run.listSnapshotTicks().size() + 1);
+        Polling.waitUntil("automatic snapshots", () -> run.listSnapshotTicks().size() >= snapshotCount);
         // A snapshot of the committed tick would be loaded without a recomputation.
         run.waitForProgress();
         cluster.killProcesses(cluster.listWorkers());
@@ -73,7 +71,7 @@ class ArchiveTest extends SystemTestBase {
                 cluster.getClient().requestSnapshot(run.id(), committedTick).ready(),
                 "No recovery recomputed committedTick=" + committedTick);
         assertTrue(run.getEvents("pause").stream().anyMatch(event -> event.fromTick() == committedTick));
-        int snapshotTick = listSnapshotTicks(run).get(1);
+        int snapshotTick = run.listSnapshotTicks().get(1);
         assertTrue(cluster.getClient().requestSnapshot(run.id(), snapshotTick).ready());
         int baseTick =
                 cluster.getClient().requestSnapshot(run.id(), snapshotTick + 5).recomputedTick();
@@ -162,14 +160,6 @@ class ArchiveTest extends SystemTestBase {
                             .waitForExit(2)
                             .stderr());
         }
-    }
-
-    private List<Integer> listSnapshotTicks(TestRun run) throws IOException {
-        return Pattern.compile("runId=" + run.id() + " stored the snapshot of tick=(\\d+)")
-                .matcher(cluster.readLog("coordinator-1"))
-                .results()
-                .map(match -> Integer.parseInt(match.group(1)))
-                .toList();
     }
 
     private Workload createRealisticWorkload() throws Exception {

@@ -54,6 +54,7 @@ class DamagedFileTest extends SystemTestBase {
             // A log that still starts at tick 0 is a complete replica.
             run.waitForLogTruncation();
         }
+        run.waitForCommitAfterSnapshot();
         cluster.killProcesses(cluster.listWorkers());
         int committedTick = run.waitForState(RunState.PAUSED).committedTick();
         for (String worker : DAMAGED_WORKERS) {

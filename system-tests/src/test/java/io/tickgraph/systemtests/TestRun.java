@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** A run on a {@link TestCluster}, whose history {@code tickgraph check} records. */
 record TestRun(TestCluster cluster, long id, Workload workload, Cli.Invocation checker, Path historyFile) {
@@ -86,6 +87,23 @@ record TestRun(TestCluster cluster, long id, Workload workload, Cli.Invocation c
             tick = waitForTick(tick + 1);
         }
         return tick;
+    }
+
+    List<Integer> listSnapshotTicks() throws IOException {
+        return Pattern.compile("runId=" + id + " stored the snapshot of tick=(\\d+)")
+                .matcher(cluster.readLog("coordinator-1"))
+                .results()
+                .map(match -> Integer.parseInt(match.group(1)))
+                .toList();
+    }
+
+    /** Returns early in the interval between two automatic snapshots. One of the committed tick would replace every replica. */
+    void waitForCommitAfterSnapshot() throws Exception {
+        int snapshotCount = listSnapshotTicks().size();
+        int snapshotTick = Polling.waitUntil(
+                        "a snapshot", this::listSnapshotTicks, ticks -> ticks.size() > snapshotCount)
+                .getLast();
+        Polling.waitUntil("a commit after tick " + snapshotTick, () -> getCommittedTick() > snapshotTick);
     }
 
     /** Waits until every worker has deleted the log segments that it holds now. */

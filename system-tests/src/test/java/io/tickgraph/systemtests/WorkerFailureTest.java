@@ -101,6 +101,7 @@ class WorkerFailureTest extends SystemTestBase {
     void recomputesShardAfterLossOfAllReplicas() throws Exception {
         TestRun run = startAuditRun(1, 3);
         run.waitForNewCheckpoints();
+        run.waitForCommitAfterSnapshot();
         cluster.killProcesses(cluster.listWorkers());
         int committedTick = run.waitForState(RunState.PAUSED).committedTick();
         for (String worker : cluster.listWorkers()) {
