@@ -195,7 +195,6 @@ def test_lost_response_starts_no_second_run(cluster: Cluster, graph_directory: P
     assert len(cluster.list_runs()) == initial_run_count + 3
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bug-date-fork-retry-needs-parent.md")
 def test_fork_at_a_date_is_repeated_without_its_parent(cluster: Cluster, graph_directory: Path) -> None:
     parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 2, "model.start_date": date(2024, 1, 1)})
     parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
@@ -206,6 +205,10 @@ def test_fork_at_a_date_is_repeated_without_its_parent(cluster: Cluster, graph_d
     parent.delete_run()
 
     assert other_handle.fork_at_tick(date(2024, 1, 2), request_id="fork at a date").run_id == fork.run_id
+    with pytest.raises(InvalidInputError, match="other inputs"):
+        other_handle.fork_at_tick(date(2024, 1, 1), request_id="fork at a date")
+    with pytest.raises(InvalidInputError, match="does not exist"):
+        other_handle.fork_at_tick(date(2024, 1, 2), request_id="another fork")
 
 
 def test_request_id_identifies_a_run(cluster: Cluster, graph_directory: Path) -> None:

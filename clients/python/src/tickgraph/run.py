@@ -21,7 +21,7 @@ from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._selection import FileFormat, Selection
 from tickgraph._session import Session
 from tickgraph._tables import read_table_file, select_format
-from tickgraph.errors import ClusterUnavailableError, RunFailedError
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
 TYPICAL_ROWS_PER_VERTEX_TICK = 0.04
@@ -123,7 +123,7 @@ class Run:
         return Run.submit_request(
             self._session,
             f"{self._path}/fork",
-            {"tick": self._find_last_tick(tick), **Labels(name, owner, priority).to_json()},
+            {"tick": self._find_fork_tick(tick, request_id), **Labels(name, owner, priority).to_json()},
             overrides,
             request_id,
         )
@@ -223,6 +223,16 @@ class Run:
 
     def _find_last_tick(self, tick: TickArgument) -> int:
         return self._calendar.find_last_tick(tick) if isinstance(tick, DateArgument) else operator.index(tick)
+
+    def _find_fork_tick(self, tick: TickArgument, request_id: str | None) -> int:
+        try:
+            return self._find_last_tick(tick)
+        except InvalidInputError:
+            # This run may have been deleted. The fork that a repeated request returns has the same calendar.
+            for run in self._session.send_request("GET", "runs") if request_id else []:
+                if run["request_id"] == request_id:
+                    return Run(self._session, run["run_id"])._find_last_tick(tick)
+            raise
 
     def _send_action(self, action: str, body: object = None) -> RunStatus:
         return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", body, is_fenced=True))

@@ -16,6 +16,7 @@ final class HistoryChecker {
     private long failedOperationCount;
     private long latestStatusNanos = -1;
     private Response.@Nullable Status latestStatus;
+    private @Nullable Operation lastDataFailure;
 
     /** With an empty {@code reference}, P1 is not checked. {@code listener} receives the first violations at once. */
     HistoryChecker(
@@ -30,8 +31,11 @@ final class HistoryChecker {
     /** Operations must be passed in the order of their responses. */
     void checkOperation(Operation operation) {
         operationCount++;
-        if (operation.response() instanceof Response.Failure) {
+        if (operation.response() instanceof Response.Failure failure) {
             failedOperationCount++;
+            if (failure.httpStatus() == 424 || failure.httpStatus() == 500) {
+                lastDataFailure = operation;
+            }
         } else if (operation.response() instanceof Response.Status status
                 && (status.state().isTerminal() || operation.invocationNanos() > latestStatusNanos)) {
             latestStatus = status;
@@ -49,6 +53,13 @@ final class HistoryChecker {
             throw new InvalidInputException("The history has no status of the run, so no promise can be checked");
         }
         pauses.checkResumptions();
+        int unreadCount = latestStatus.committedTick() + 1 - ticks.getReadTickCount();
+        if (lastDataFailure != null && latestStatus.state().isTerminal() && unreadCount > 0) {
+            violations.addViolation(
+                    Promise.P3,
+                    lastDataFailure,
+                    unreadCount + " committed ticks could not be read: " + lastDataFailure.response());
+        }
         return new CheckReport(
                 latestStatus.state(),
                 latestStatus.reason(),

@@ -225,10 +225,7 @@ public final class RunResults {
      */
     public WrittenTable writeTable(RunStatus status, Path directory, TransferListener listener) throws IOException {
         int lastTick = checkSelectedTicks(status);
-        if (status.hasSuspectTicks()) {
-            throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
-                    + " could not be reproduced. " + status.reason());
-        }
+        checkNoSuspectTicks(status);
         int expectedTick = Math.min(lastTick, lastSelectedTick);
         if (lastSelectedTick < Integer.MAX_VALUE) {
             awaitOutputTick(expectedTick, status);
@@ -237,6 +234,13 @@ public final class RunResults {
         return new WrittenTable(
                 tables.filesByName().values().iterator().next().columns(),
                 new Extent(firstSelectedTick, expectedTick, Math.min(tables.lastTick(), expectedTick)));
+    }
+
+    private void checkNoSuspectTicks(RunStatus status) throws IOException {
+        if (status.hasSuspectTicks()) {
+            throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
+                    + " could not be reproduced. " + status.reason());
+        }
     }
 
     /** The rows of a committed tick become available when their part is sealed. */
@@ -249,6 +253,7 @@ public final class RunResults {
                 () -> client.getOutputs(runId).outputTick(),
                 () -> client.getRun(runId).committedTick(),
                 SEAL_TIMEOUT);
+        checkNoSuspectTicks(client.getRun(runId));
         if (outputTick < tick) {
             throw new IOException("The output tables of run " + runId + " end at tick " + outputTick
                     + ", before the selected tick " + tick
@@ -377,6 +382,7 @@ public final class RunResults {
             throw new InvalidInputException(
                     "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
         }
+        OutputDirectory.checkFileUnlisted(file);
         TableWriter.preloadEncoder(file);
         try (var _ = LockFile.lockOutputFile(file);
                 var downloads =

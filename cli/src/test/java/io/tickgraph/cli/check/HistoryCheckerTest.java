@@ -102,6 +102,15 @@ class HistoryCheckerTest {
         assertViolated(Promise.P3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"424,true", "500,true", "424,false"})
+    void rejectsTicksThatAreRefusedUntilTheEnd(int httpStatus, boolean remainUnread) {
+        addStatus(RunState.COMPLETED, "", FINAL_TICK);
+        addResponse(new Response.Failure(httpStatus, "a history blob is lost"));
+        addTicks(0, remainUnread ? 50 : FINAL_TICK, remainUnread ? 50 : FINAL_TICK);
+        assertViolated(remainUnread ? new Promise[] {Promise.P3} : new Promise[0]);
+    }
+
     @Test
     void rejectsSkippedTick() {
         addResponse(new Response.Ticks(0, 2, List.of(createTick(0), createTick(2))));

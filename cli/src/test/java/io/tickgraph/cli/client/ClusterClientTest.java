@@ -26,6 +26,7 @@ import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
+import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -301,6 +303,37 @@ class ClusterClientTest {
             assertTrue(lastTick >= lastSelectedTick, "lastTick=" + lastTick);
         }
         assertEquals(expectedRequestCount, requestCount.get());
+    }
+
+    @Test
+    void refusesTableWhoseTicksBecameSuspectDuringTheWaitForItsRows(@TempDir Path directory) throws IOException {
+        GraphManifest graph =
+                new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory.resolve("graph"));
+        var segment = new RunInputs.Segment(0, Scenario.parseToml(EPIDEMIC_TOML).toJson(), null, 7, new byte[0]);
+        Map<String, String> bodiesByName = Map.of(
+                "inputs",
+                ApiJson.MAPPER.writeValueAsString(new RunInputs(graph.graphId(), List.of(segment), -1)),
+                "outputs",
+                ApiJson.MAPPER.writeValueAsString(new OutputStatus(true, "", 12, List.of())),
+                graph.graphId(),
+                graph.toJson(),
+                "7",
+                "{\"state\": \"FAILED\", \"committed_tick\": 12, \"first_suspect_tick\": 3}");
+        String url = startServer(exchange -> sendResponse(
+                exchange,
+                200,
+                bodiesByName.getOrDefault(exchange.getRequestURI().getPath().replaceFirst(".*/", ""), "{}")));
+        RunStatus earlierStatus = ApiJson.MAPPER.readValue(
+                "{\"state\": \"RUNNING\", \"committed_tick\": 12, \"first_suspect_tick\": -1}", RunStatus.class);
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            RunResults results =
+                    new RunResults(client, 7).selectTable("transitions").selectTicks("0", "10");
+            String message = assertThrows(
+                            IOException.class,
+                            () -> results.writeTable(earlierStatus, directory, TransferListener.NONE))
+                    .toString();
+            assertTrue(message.contains("Tick 3 of run 7 could not be reproduced"), message);
+        }
     }
 
     private String startServer(HttpHandler handler) throws IOException {

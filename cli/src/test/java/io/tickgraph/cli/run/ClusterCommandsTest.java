@@ -128,6 +128,24 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void refusesToExportOverAFileOfAResultDirectory() throws Exception {
+        cli.assertSuccess("results " + completedRun + " --output published" + CLUSTER);
+        String command = "export " + completedRun + " --tick 40" + CLUSTER + " --output published/";
+        cli.assertFailure(2, "belongs to the results", command + "ticks.csv");
+        cli.assertSameFiles("expected", "published", RESULT_FILES);
+        cli.assertSuccess(command + "people.csv");
+        cli.assertSuccess(command + "people.csv");
+    }
+
+    @Test
+    void refusesForkWhoseTableWouldHaveAGap() throws Exception {
+        String fork = completeFork(completedRun + " --tick 10 --set model.outputs.transitions=false", "no-transitions");
+        String override = " --set model.outputs.transitions=true" + CLUSTER;
+        cli.assertFailure(2, "output table 'transitions' again", "fork " + fork + " --tick 20" + override);
+        cli.assertSuccess("fork " + fork + " --tick 10" + override);
+    }
+
+    @Test
     void downloadsOnlyTheSelectedTable() throws Exception {
         try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
             long runId = Long.parseLong(completedRun);

@@ -56,6 +56,7 @@ class ForkRulesTest extends ModelTestBase {
             interventions=[{type='vaccination', efficacy=1, count=3, end=5}, {type='vaccination', efficacy=1, count=9, start=8, end=20}] | interventions=[{type='vaccination', efficacy=1, count=9, start=8, end=30}] | could be the started vaccination of index 1
             CAMPAIGN; interventions.1={type='vaccination', efficacy=1, count=9, start=8} | interventions.0.start=2; interventions.1.start=9 | Keep its index and its 'start'
             interventions=[{type='vaccination', from='S', to='V', doses_per_day=5}] | interventions.0.from='V'; interventions.0.to='R' | cannot change its 'to'
+            interventions=[{type='vaccination', efficacy=0.5, doses_per_day=5}] | interventions.0.efficacy=0.9; interventions.0.start=11 | cannot raise its 'efficacy'
             immunity=[{source='a', protection=1}]; interventions=[{type='vaccination', vaccine='a'}] | immunity.0.source=['a', 'b']; interventions.0.vaccine='b' | cannot change its 'vaccine'
             seeds.1={state='I', tick=8, ids=[1]} | seeds.1.tick=18 | cannot move or replace the parent's seed of tick 8
             seeds.1={state='I', tick=8, every=7, ids=[1]} | seeds.1.tick=18 | cannot move or replace the parent's seed of tick 8

@@ -6,6 +6,7 @@ import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.Row;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,18 @@ final class PersonColumn {
             Pattern.compile("[+-]?\\d[\\d.]*+[,\\u00a0\\u202f][\\d.,\\u00a0\\u202f]++|[+-]?\\d++\\.\\d++");
     private static final double MAX_EXACT_INTEGER = 0x1p53;
 
+    /** A spreadsheet writes every number from this one on with an exponent and at most 6 digits. */
+    private static final double FIRST_ABBREVIATED_NUMBER = 1e11;
+
+    /** Fewer digits are a round number, such as 1e+12. */
+    private static final int MIN_ROUNDED_DIGIT_COUNT = 5;
+
     private enum Kind {
         MISSING,
         INTEGER,
         FLOAT,
+        /** An integer such as 3.60610E+14, which may have lost its last digits. */
+        ABBREVIATED,
         /** Digits that a number would not preserve: with a leading zero, or beyond 64 bits. */
         CODE,
         /** A number with separators that the options do not explain, such as 1,234. */
@@ -40,6 +49,7 @@ final class PersonColumn {
     private final CategoryDictionary dictionary;
     private final NumberParser numberParser;
     private AttributeType type = AttributeType.CATEGORICAL;
+    private volatile boolean hasLongNumberInFull;
 
     PersonColumn(String name, boolean isDeclaredCategorical, ImportOptions options) {
         this.name = name;
@@ -52,6 +62,26 @@ final class PersonColumn {
     /** Records the kind of one value. Thread-safe. */
     void inspectField(Row row, int column, ColumnType columnType) {
         Kind kind = classifyField(row, column, columnType);
+        recordExample(kind, row, column);
+        if (kind == Kind.INTEGER && columnType.isUntyped() && !hasLongNumberInFull) {
+            inspectDigits(row, column, columnType);
+        }
+    }
+
+    private void inspectDigits(Row row, int column, ColumnType columnType) {
+        String field = row.getField(column).replace(',', '.');
+        if (field.length() < MIN_ROUNDED_DIGIT_COUNT
+                || Math.abs(numberParser.parseNumber(row, column, columnType)) < FIRST_ABBREVIATED_NUMBER) {
+            return;
+        }
+        if (!Numbers.omitsDigits(field)) {
+            hasLongNumberInFull = true;
+        } else if (new BigDecimal(field).precision() >= MIN_ROUNDED_DIGIT_COUNT) {
+            recordExample(Kind.ABBREVIATED, row, column);
+        }
+    }
+
+    private void recordExample(Kind kind, Row row, int column) {
         Example known = examples.get(kind);
         if (known == null || row.position() < known.row().position()) {
             examples.merge(
@@ -105,6 +135,12 @@ final class PersonColumn {
                 rejectKind(
                         Kind.MISSING,
                         "is a missing value. Set --missing-value to the number that replaces it. " + advice);
+            }
+            if (!hasFloats && !hasLongNumberInFull) {
+                rejectKind(
+                        Kind.ABBREVIATED,
+                        "may have been rounded by a spreadsheet, which merges different codes. Save the column with"
+                                + " all its digits, or omit it with --attributes.");
             }
             numberParser.checkSeparators(name);
             type = hasFloats ? AttributeType.FLOAT : AttributeType.INTEGER;

@@ -60,6 +60,15 @@ final class PeopleImportTest extends ImportFixture {
     }
 
     @Test
+    void refusesCodesThatASpreadsheetHasRounded() throws IOException {
+        assertRejected(createPeopleOptions("id,block\n1,3.60610E+14\n2,3.60610E+14\n"), "line 2", "all its digits");
+        // R abbreviates only the numbers that lose no digit.
+        assertEquals(
+                List.of("1 block=1000000000000", "2 block=1000000000001"),
+                importPeople(createPeopleOptions("id,block\n1,1e+12\n2,1000000000001\n")));
+    }
+
+    @Test
     void requiresOptionForMixedColumn() throws IOException {
         ImportOptions options = createPeopleOptions("id,grade,name\n1,5,a\n2,K,b\n");
         assertRejected(options, "line 3", "--categorical grade");

@@ -151,6 +151,10 @@ record ForkRules(Stage stage, Stage parent) {
                     throw createStartedError(entry, "change its '" + key + "'");
                 }
             }
+            // It could be a booster, which the earlier recipients would not get.
+            if (!continuesStartedVersion(entry) && Dose.parseProtection(table) > Dose.parseProtection(before)) {
+                throw createStartedError(entry, "raise its 'efficacy' together with a new 'start'");
+            }
             if (hasCount
                     && (table.get("count").asLong() < before.get("count").asLongIn(0, Long.MAX_VALUE, Long.MAX_VALUE)
                             || !Parameters.describeNode(table.get("where"))

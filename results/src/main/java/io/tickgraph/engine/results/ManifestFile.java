@@ -79,6 +79,14 @@ public final class ManifestFile {
                         new InvalidInputException(file + " is damaged or is not a tickgraph manifest. " + advice))));
     }
 
+    /** Returns false if {@code file} does not exist or is not a manifest. */
+    static boolean listsFile(Path file, String name) throws IOException {
+        return Files.isRegularFile(file)
+                && JsonFiles.readObject(file, "graph_hash")
+                        .filter(root -> root.path("files").has(name))
+                        .isPresent();
+    }
+
     /** Returns {@code columns} as the JSON array that a manifest has for each file. */
     public static String formatColumns(List<TableColumn> columns) {
         return MAPPER.valueToTree(columns).toString();

@@ -85,6 +85,17 @@ public final class OutputDirectory implements AutoCloseable {
         }
     }
 
+    /** Refuses to replace {@code file} alone if a manifest in its directory lists it. */
+    public static void checkFileUnlisted(Path file) throws IOException {
+        for (Kind kind : Kind.values()) {
+            Path manifest = file.resolveSibling(kind.manifestName);
+            if (Files.exists(file) && ManifestFile.listsFile(manifest, String.valueOf(file.getFileName()))) {
+                throw new InvalidInputException(
+                        file + " belongs to the results that " + manifest + " describes. Choose another output.");
+            }
+        }
+    }
+
     public Path getPath() {
         return directory;
     }

@@ -1,6 +1,7 @@
 package io.tickgraph.server.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -34,7 +35,10 @@ final class Requests {
     static <T> T parseBody(Context context, Class<T> type) throws IOException {
         String cause;
         try {
-            T value = ApiJson.MAPPER.readValue(readBody(context), type);
+            T value = ApiJson.MAPPER
+                    .readerFor(type)
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .readValue(readBody(context));
             if (value != null) {
                 return value;
             }

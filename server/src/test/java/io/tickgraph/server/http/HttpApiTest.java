@@ -402,6 +402,14 @@ class HttpApiTest {
     }
 
     @Test
+    void refusesRepeatedKey() throws Exception {
+        String error = api.assertStatus(400, "POST", RUNS, "{\"overrides\": [\"seed=1\"], \"overrides\": []}")
+                .path("error")
+                .asText();
+        assertEquals("Invalid request body: Duplicate field 'overrides'", error);
+    }
+
+    @Test
     void namesMissingBlobHash() throws Exception {
         String error = api.assertStatus(400, "POST", "/api/v1/blobs/missing", "{\"blobs\": [{}]}")
                 .path("error")
