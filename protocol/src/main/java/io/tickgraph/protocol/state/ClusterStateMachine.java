@@ -76,7 +76,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                         state,
                         admit.runId(),
                         run -> VersionOneHistories.isAwaitingHistory(state, run) ? run : admitRun(run, admit));
-            case Command.SetSuspension suspend -> changeRun(state, suspend.runId(), run -> setSuspension(run, suspend));
+            case Command.SetSuspension suspend ->
+                changeRun(state, suspend.runId(), run -> setSuspension(state, run, suspend));
             case Command.SetPriority(long runId, Priority priority) ->
                 changeRun(state, runId, run -> setPriority(run, priority))
                         .advanceFences(List.of(FenceKey.forRun(runId)));
@@ -244,15 +245,16 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 .withActivity(run.activity().withLayout(admit.workerNames(), List.of(), ""));
     }
 
-    private static RunRecord setSuspension(RunRecord run, Command.SetSuspension command) {
+    private static RunRecord setSuspension(ClusterState state, RunRecord run, Command.SetSuspension command) {
         if (!run.lifecycle().isLive() || run.ownership().epoch() != command.expectedEpoch()) {
             return run;
         }
         Progress progress = run.progress();
         var discards = new ArrayList<>(progress.discards());
         if (command.suspension() == Lifecycle.Suspension.REPLICAS) {
-            // A worker keeps a replica whose log is ahead of the committed tick. The fault tick -1 never recurs.
-            discards.add(new Progress.Discard(run.getCommittedTick(), -1));
+            // A worker keeps a replica whose log is ahead of the committed tick.
+            discards.add(new Progress.Discard(
+                    run.getCommittedTick(), state.isBeforeVersionFour() ? -1 : Progress.Discard.PREEMPTION_TICK));
         }
         return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
                 .withLifecycle(run.lifecycle().withSuspension(command.suspension()))

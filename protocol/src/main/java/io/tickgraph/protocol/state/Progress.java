@@ -12,8 +12,20 @@ import java.util.Optional;
 public record Progress(TickHistory history, Optional<Frontier> frontier, List<Discard> discards) {
     static final Progress NONE = new Progress(TickHistory.EMPTY, Optional.empty(), List.of());
 
-    /** Log records of the ended generation are valid only up to {@code committedTick}. */
-    public record Discard(int committedTick, int faultTick) {
+    /**
+     * Log records of the ended generation are valid only up to {@code committedTick}.
+     *
+     * @param faultTick equals {@code committedTick} after corrupt memory, and is negative after a pre-emption
+     * @param faultShard that of an unconfirmed fault; otherwise, and before format version 4, 0
+     */
+    public record Discard(int committedTick, int faultTick, int faultShard) {
+        /** Unlike -1, which earlier format versions stored, it equals no committed tick. */
+        static final int PREEMPTION_TICK = -2;
+
+        public Discard(int committedTick, int faultTick) {
+            this(committedTick, faultTick, 0);
+        }
+
         /** Returns false if the cause was corrupt memory, which has no tick that must succeed in the next attempt. */
         public boolean hasUnconfirmedFault() {
             return faultTick > committedTick;

@@ -59,10 +59,16 @@ public sealed interface RunChange {
 
     /**
      * Reports a mismatch or a model exception in {@code tick}. The uncommitted tail is discarded and executed again; the
-     * run fails if {@code tick} is committed, or if the tick of the previous fault is still uncommitted.
+     * run fails if {@code tick} is committed, or if the fault recurs.
+     *
+     * @param shard -1 if no single one is concerned; 0 before format version 4
      */
     @StoredTag(0xd356fa00)
-    record ReportFault(int tick, String reason) implements RunChange {}
+    record ReportFault(int tick, String reason, int shard) implements RunChange {
+        public ReportFault(int tick, String reason) {
+            this(tick, reason, 0);
+        }
+    }
 
     /** Discards the uncommitted tail, which may depend on corrupted memory, and executes it again. */
     @StoredTag(1)

@@ -10,6 +10,12 @@ final class RunUpdates {
     /** More discards without a commit between them show a permanent memory fault. */
     private static final int MAX_CONSECUTIVE_DISCARDS = 20;
 
+    /** A model that fails in one tick usually does so in many shards, any of which may report first. */
+    private static final int MAX_FAULTS_PER_TICK = 2;
+
+    /** Bounds the attempts of an irreproducible model, whose faults need not recur in the same tick. */
+    private static final int MAX_UNCOMMITTED_FAULTS = 4;
+
     private RunUpdates() {}
 
     static RunRecord applyUpdate(ClusterState state, RunRecord original, Command.UpdateRun update) {
@@ -21,7 +27,7 @@ final class RunUpdates {
                 original.withOwnership(new Ownership(ownership.epoch(), ownership.coordinator(), update.sequence()));
         for (RunChange change : update.changes()) {
             if (run.lifecycle().isLive() && run.ownership().epoch() == update.epoch()) {
-                run = applyChange(run, change);
+                run = applyChange(state, run, change);
                 if (change instanceof RunChange.SetLayout layout) {
                     run = run.raiseReplicaCount(countMachines(state, layout));
                 }
@@ -30,7 +36,7 @@ final class RunUpdates {
         return run;
     }
 
-    private static RunRecord applyChange(RunRecord run, RunChange change) {
+    private static RunRecord applyChange(ClusterState state, RunRecord run, RunChange change) {
         return switch (change) {
             case RunChange.Commit commit -> applyCommit(run, commit);
             case RunChange.SetLayout layout ->
@@ -40,8 +46,8 @@ final class RunUpdates {
             case RunChange.AddSnapshot added ->
                 run.withArchive(run.archive().addSnapshot(added.snapshot(), run.getSpec()));
             case RunChange.SealOutputs seal -> sealOutputs(run, seal);
-            case RunChange.ReportFault fault -> applyFault(run, fault);
-            case RunChange.DiscardTicks discard -> applyDiscard(run, discard);
+            case RunChange.ReportFault fault -> applyFault(state, run, fault);
+            case RunChange.DiscardTicks discard -> applyDiscard(state, run, discard);
             case RunChange.Fail fail -> retireRun(run, run.lifecycle().withFailure(fail.reason()));
             case RunChange.Complete _ ->
                 run.lifecycle().acceptsCommits()
@@ -91,34 +97,51 @@ final class RunUpdates {
         return run.withArchive(run.archive().replaceOutputs(seal.firstTick(), seal.lastTick(), parts));
     }
 
-    private static RunRecord applyFault(RunRecord run, RunChange.ReportFault fault) {
-        Progress progress = run.progress();
+    private static RunRecord applyFault(ClusterState state, RunRecord run, RunChange.ReportFault fault) {
         int committedTick = run.getCommittedTick();
-        boolean isRecurrence =
-                !progress.discards().isEmpty() && progress.discards().getLast().faultTick() > committedTick;
-        if (fault.tick() <= committedTick || isRecurrence) {
+        if (fault.tick() <= committedTick || isRecurrence(state, run, fault)) {
             Lifecycle failed = run.lifecycle().withFailure(fault.reason());
             return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
-        return discardTail(run, fault.tick());
+        return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard()));
     }
 
-    private static RunRecord applyDiscard(RunRecord run, RunChange.DiscardTicks discard) {
+    private static boolean isRecurrence(ClusterState state, RunRecord run, RunChange.ReportFault fault) {
+        List<Progress.Discard> discards = run.progress().discards();
+        if (state.isBeforeVersionFour()) {
+            return !discards.isEmpty() && discards.getLast().faultTick() > run.getCommittedTick();
+        }
+        List<Progress.Discard> uncommitted = discards.stream()
+                .filter(earlier -> earlier.faultTick() > run.getCommittedTick())
+                .toList();
+        List<Integer> shardsOfTick = uncommitted.stream()
+                .filter(earlier -> earlier.faultTick() == fault.tick())
+                .map(Progress.Discard::faultShard)
+                .toList();
+        return shardsOfTick.contains(fault.shard())
+                || shardsOfTick.size() >= MAX_FAULTS_PER_TICK
+                || uncommitted.size() >= MAX_UNCOMMITTED_FAULTS;
+    }
+
+    private static RunRecord applyDiscard(ClusterState state, RunRecord run, RunChange.DiscardTicks discard) {
+        int committedTick = run.getCommittedTick();
         long consecutiveCount = run.progress().discards().stream()
-                .filter(earlier -> earlier.committedTick() == run.getCommittedTick())
+                .filter(earlier -> earlier.committedTick() == committedTick
+                        && (state.isBeforeVersionFour() || earlier.faultTick() == committedTick))
                 .count();
         return consecutiveCount < MAX_CONSECUTIVE_DISCARDS
-                ? discardTail(run, run.getCommittedTick())
+                ? discardTail(run, new Progress.Discard(committedTick, committedTick))
                 : applyChange(
+                        state,
                         run,
                         new RunChange.Fail(
                                 discard.reason() + "; " + consecutiveCount + " earlier attempts failed too"));
     }
 
-    private static RunRecord discardTail(RunRecord run, int faultTick) {
+    private static RunRecord discardTail(RunRecord run, Progress.Discard discard) {
         Progress progress = run.progress();
         var discards = new ArrayList<>(progress.discards());
-        discards.add(new Progress.Discard(run.getCommittedTick(), faultTick));
+        discards.add(discard);
         return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
                 .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()));
     }

@@ -18,10 +18,10 @@ final class UnrewrittenJars {
     /** Returns {@code update} with a plain failure in place of each fault in a committed tick of such a run. */
     static Command.UpdateRun convertFaults(RunRecord run, Command.UpdateRun update) {
         List<RunChange> changes = update.changes().stream()
-                .map(change -> change instanceof RunChange.ReportFault(int tick, String reason)
-                                && tick <= run.getCommittedTick()
+                .map(change -> change instanceof RunChange.ReportFault fault
+                                && fault.tick() <= run.getCommittedTick()
                                 && hasUnrewrittenJar(run.getSpec())
-                        ? new RunChange.Fail(explainDifference(reason))
+                        ? new RunChange.Fail(explainDifference(fault.reason()))
                         : change)
                 .toList();
         return new Command.UpdateRun(update.runId(), update.epoch(), update.sequence(), changes);

@@ -170,11 +170,11 @@ public final class RunUpdateProposer {
                         case CORRUPTION -> new RunChange.DiscardTicks(reason);
                         case UNCONFIRMED ->
                             tick > proposedTick || fault.isDifference()
-                                    ? new RunChange.ReportFault(tick, reason)
+                                    ? new RunChange.ReportFault(tick, reason, shard)
                                     : new RunChange.Fail(reason);
                         case IRREPRODUCIBLE ->
                             tick <= proposedTick && fault.isDifference()
-                                    ? new RunChange.ReportFault(tick, reason)
+                                    ? new RunChange.ReportFault(tick, reason, shard)
                                     : new RunChange.Fail(reason);
                         case PERMANENT -> new RunChange.Fail(reason);
                     });
