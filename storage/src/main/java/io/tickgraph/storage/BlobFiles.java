@@ -96,7 +96,7 @@ public final class BlobFiles {
         return new BlobRef(HexFormat.of().formatHex(createDigest().digest(content)), content.length);
     }
 
-    static MessageDigest createDigest() {
+    public static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {

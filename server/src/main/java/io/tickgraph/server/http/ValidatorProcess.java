@@ -22,6 +22,10 @@ import java.util.concurrent.TimeUnit;
 final class ValidatorProcess {
     private static final long TIMEOUT_SECONDS = 20;
     private static final int TIMEOUT_EXIT_STATUS = 124;
+
+    /** The child's first byte of output, before any code of the model. A JVM that cannot start prints text or nothing. */
+    private static final int START_MARKER = 0;
+
     private static final Semaphore PROCESS_PERMITS = new Semaphore(2, true);
     private static final RecordCodec<Request> REQUEST_CODEC = RecordCodec.create(Request.class);
     private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.create(Response.class);
@@ -58,7 +62,9 @@ final class ValidatorProcess {
     private static Response sendRequest(Request request) {
         PROCESS_PERMITS.acquireUninterruptibly();
         try {
-            Response response = RESPONSE_CODEC.decode(runProcess(REQUEST_CODEC.encode(request)));
+            Response response = RESPONSE_CODEC.decode(runProcess(
+                    ChildJvm.createCommand(JVM_OPTIONS, ChildJvm.MIN_HEAP_BYTES, ValidatorProcess.class),
+                    REQUEST_CODEC.encode(request)));
             if (response.error().isPresent()) {
                 throw new InvalidInputException(response.error().get());
             }
@@ -70,17 +76,24 @@ final class ValidatorProcess {
         }
     }
 
-    private static byte[] runProcess(byte[] request) throws IOException {
-        Process process = ChildJvm.createProcessBuilder(
-                        ChildJvm.createCommand(JVM_OPTIONS, ChildJvm.MIN_HEAP_BYTES, ValidatorProcess.class))
+    /** Throws {@link IOException} if the process ends for a reason other than the model. */
+    static byte[] runProcess(List<String> command, byte[] request) throws IOException {
+        Process process = ChildJvm.createProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
             try (OutputStream input = process.getOutputStream()) {
                 input.write(request);
             }
+            boolean hasStarted = process.getInputStream().read() == START_MARKER;
             byte[] response = process.getInputStream().readAllBytes();
             int exitStatus = process.onExit().join().exitValue();
+            if (!hasStarted) {
+                throw new IOException("The JVM did not start; exitStatus=" + exitStatus);
+            }
+            if (ChildJvm.EXTERNAL_SIGNAL_STATUSES.contains(exitStatus)) {
+                throw new IOException("The JVM was killed by a signal; exitStatus=" + exitStatus);
+            }
             if (exitStatus != 0 || response.length == 0) {
                 throw new InvalidInputException(
                         exitStatus == TIMEOUT_EXIT_STATUS
@@ -101,6 +114,8 @@ final class ValidatorProcess {
         ExitReporter.keepExitStatus();
         PrintStream output = System.out;
         System.setOut(System.err);
+        output.write(START_MARKER);
+        output.flush();
         Response response;
         try {
             response = new Response(

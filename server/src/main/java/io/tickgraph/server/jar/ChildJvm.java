@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The command of a JVM that executes a jar's code. */
@@ -18,6 +19,9 @@ public final class ChildJvm {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
+
+    /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
+    public static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);
 
     private static final int MAX_SKIPPED_HASH_COUNT = 1 << 14;
 

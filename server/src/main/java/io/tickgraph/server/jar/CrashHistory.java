@@ -22,7 +22,7 @@ final class CrashHistory {
         return switch (crash.cause()) {
             case MODEL -> ++modelCrashCount >= MAX_MODEL_CRASH_COUNT ? Kind.RECURRENT : Kind.TRANSIENT;
             case SIGNAL -> recordKill() ? Kind.RECURRENT : Kind.TRANSIENT;
-            case PAUSE, EVICTION -> Kind.TRANSIENT;
+            case PAUSE, EVICTION, SHUTDOWN -> Kind.TRANSIENT;
             case MACHINE -> Kind.LOCAL;
         };
     }

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,9 +31,6 @@ final class JarProcess {
     private static final long MAX_UNRESERVED_REPLY_BYTES = 1 << 20;
 
     private static final int SIGKILL_STATUS = 137;
-
-    /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
-    private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, SIGKILL_STATUS, 143);
 
     /** The estimated memory of the open executors, with their graph files. */
     final AtomicLong executorBytes = new AtomicLong();
@@ -59,6 +55,8 @@ final class JarProcess {
         PAUSE,
         /** The process was within the memory limit by itself, but not together with those of other runs. */
         EVICTION,
+        /** The worker is stopping. */
+        SHUTDOWN,
         /** The process could not start, or could not be reached. */
         MACHINE
     }
@@ -172,7 +170,7 @@ final class JarProcess {
             return new Crash(
                     "was killed by signal 9, probably because the machine ran out of memory",
                     limit.tryReduce() ? Cause.EVICTION : Cause.SIGNAL);
-        } else if (EXTERNAL_SIGNAL_STATUSES.contains(status)) {
+        } else if (ChildJvm.EXTERNAL_SIGNAL_STATUSES.contains(status)) {
             return new Crash("was killed by signal " + (status - 128), Cause.SIGNAL);
         } else if (!hasConnected) {
             return new Crash("exited with status " + status + " while it started", Cause.MACHINE);

@@ -55,7 +55,7 @@ final class JarSupervisor implements AutoCloseable {
     @Override
     public void close() {
         thread.execute(() -> {
-            processes.keySet().forEach(process -> process.killProcess("was stopped"));
+            processes.keySet().forEach(process -> process.killProcess("was stopped", JarProcess.Cause.SHUTDOWN));
             processes.clear();
             thread.shutdownNow();
         });

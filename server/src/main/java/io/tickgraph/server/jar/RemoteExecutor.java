@@ -40,7 +40,9 @@ final class RemoteExecutor implements IsolatedExecutor {
 
     @Override
     public long[] computeSetup(long[] globals) {
-        return ((Reply.Numbers) session.executeRequest(prepareRequest(new Request.ComputeSetup(globals)))).values();
+        return ((Reply.Numbers)
+                        session.executeRequest(prepareRequest(new Request.ComputeSetup(globals, isCrossChecking))))
+                .values();
     }
 
     @Override
@@ -51,7 +53,7 @@ final class RemoteExecutor implements IsolatedExecutor {
         return reply.result();
     }
 
-    /** The next tick's request carries the setting. */
+    /** The request of the next tick or setup round carries the setting. */
     @Override
     public void setCrossChecking(boolean isEnabled) {
         isCrossChecking = isEnabled;

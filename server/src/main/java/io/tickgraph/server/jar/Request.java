@@ -33,7 +33,7 @@ sealed interface Request {
 
     sealed interface ExecutorCall {}
 
-    record ComputeSetup(long[] globals) implements ExecutorCall {}
+    record ComputeSetup(long[] globals, boolean isCrossChecking) implements ExecutorCall {}
 
     record ExecuteTick(int tick, long[] globals, BatchSet inbox, boolean isCrossChecking) implements ExecutorCall {}
 

@@ -4,6 +4,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.GraphManifest;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class RequestHandler {
 
     private final Map<Integer, HostedExecutor> executors = new ConcurrentHashMap<>();
     private volatile @Nullable ShardProgram program;
+    private volatile @Nullable GraphManifest manifest;
 
     /** Ends by an exception when the channel closes. */
     void serveChannel(MessageChannel<Reply, Request> channel) {
@@ -47,6 +49,7 @@ final class RequestHandler {
     private Reply handleRequest(Request request, MessageChannel<Reply, Request> channel) throws IOException {
         return switch (request) {
             case Request.LoadProgram(String scenarioJson, String manifestJson, byte[] jar) -> {
+                manifest = GraphManifest.parseJson(manifestJson);
                 program = new ShardedEngine().loadProgram(scenarioJson, manifestJson, jar);
                 yield DONE;
             }
@@ -87,6 +90,10 @@ final class RequestHandler {
             while (!graph.isComplete()) {
                 graph.appendChunk(receiveChunk(channel));
             }
+            graph.checkReceivedHash(Objects.requireNonNull(manifest)
+                    .shards()
+                    .get(request.shard())
+                    .sha256());
             return new HostedExecutor(
                     getProgram().createExecutor(request.shard(), graph.getSegment()), graph, request.shard());
         } catch (RuntimeException exception) {
@@ -153,7 +160,8 @@ final class RequestHandler {
                 throws IOException {
             ModelThread.setCurrentCall(shard, call instanceof Request.ExecuteTick tick ? tick.tick() : lastTick + 1);
             switch (call) {
-                case Request.ComputeSetup(long[] globals) -> {
+                case Request.ComputeSetup(long[] globals, boolean isCrossChecking) -> {
+                    executor.setCrossChecking(isCrossChecking);
                     return new Reply.Numbers(executor.computeSetup(globals));
                 }
                 case Request.ExecuteTick tick -> {

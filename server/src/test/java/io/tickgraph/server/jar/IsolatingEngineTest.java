@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,6 +180,29 @@ class IsolatingEngineTest {
             assertEquals(isRecurrent, loss.isRecurrent());
             assertMessageMatches(expectedMessage, loss);
         }
+    }
+
+    @Test
+    void countsShutdownOfWorkerAsNoCrash() throws IOException {
+        IsolatingEngine stoppedEngine = createEngine(createCommand());
+        ShardProgram program = loadProgram(stoppedEngine, "halt");
+        assertThrows(ExecutorLostException.class, () -> executeTwoTicks(program));
+        try (ShardExecutor executor = program.createExecutor(0, shardFiles.getFirst())) {
+            stoppedEngine.close();
+            listChildren().forEach(child -> child.onExit().join());
+
+            assertFalse(assertThrows(ExecutorLostException.class, executor::verifyState)
+                    .isRecurrent());
+        }
+    }
+
+    @Test
+    void refusesGraphFileThatChangedBeforeItsTransfer() throws IOException {
+        ShardProgram program = loadProgram(engine, "none");
+        byte[] content = shardFiles.getFirst().toArray(ValueLayout.JAVA_BYTE);
+        content[content.length / 2] ^= 1;
+
+        assertThrows(CorruptStateException.class, () -> program.createExecutor(0, MemorySegment.ofArray(content)));
     }
 
     /** Each table has 200 MiB, so that one process fits into the limit and two do not. */
