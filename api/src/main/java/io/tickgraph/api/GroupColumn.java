@@ -40,6 +40,22 @@ public record GroupColumn(VertexAttribute attribute, ToLongFunction<VertexState>
         return function instanceof AttributeReader reader && reader.attribute.equals(attribute);
     }
 
+    /** Returns the function, which throws if the column has labels and the result is the index of none. */
+    ToLongFunction<VertexState> getCheckedFunction() {
+        if (attribute.type() != ValueType.CATEGORY || isGraphAttribute()) {
+            return function;
+        }
+        int labelCount = attribute.labels().size();
+        return vertex -> {
+            long index = function.applyAsLong(vertex);
+            if (index < 0 || index >= labelCount) {
+                throw new IndexOutOfBoundsException("Group column '" + attribute.name() + "' has no label with index="
+                        + index + "; labelCount=" + labelCount);
+            }
+            return index;
+        };
+    }
+
     /** Excludes the components whose hash codes differ between processes. */
     @Override
     public int hashCode() {

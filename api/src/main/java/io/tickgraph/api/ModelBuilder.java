@@ -304,7 +304,11 @@ public final class ModelBuilder {
                         : column.attribute().index() >= 0);
         List<ToLongFunction<VertexState>> functions = hasOnlyAttributes
                 ? List.of()
-                : columns.stream().map(GroupColumn::function).toList();
+                : columns.stream()
+                        .map(column -> isSubmittedAfter(ScenarioHistory.THIRD_VERSION)
+                                ? column.getCheckedFunction()
+                                : column.function())
+                        .toList();
         checkTable(
                 name,
                 Stream.concat(

@@ -47,6 +47,15 @@ class ModelDeterminismTest {
                 static class SuperHashKey { public int hashCode() { return super.hashCode(); } }
                 static class ConstantKey { public int hashCode() { return 7; } }
                 static class Lazy { static final List<Object> KEYS = createKeys(_ -> new Key()); }
+                static class ClassTable extends HashMap<Object, Integer> {
+                    ClassTable() { put(Long.class, 8); put(Byte.class, 1); }
+                    Collection<Integer> listValues() { return super.values(); }
+                }
+                static class NameSet extends HashSet<String> {
+                    NameSet() { add("a"); add("b"); }
+                    public Spliterator<String> spliterator() { return super.spliterator(); }
+                    public String toString() { return "names" + super.toString(); }
+                }
                 static class Generator extends Random {}
                 static class Task extends Thread {}
                 interface Functions { static DoubleUnaryOperator getExp() { return Math::exp; } }
@@ -123,6 +132,7 @@ class ModelDeterminismTest {
                 Locale.getDefault() + " " + ZoneId.systemDefault() => en_US UTC
                 System.getProperty("java.version") + System.getProperty("lab.unset", "!") + Long.getLong("lab.unset", 4) => 25!4
                 System.getenv("LAB_UNSET") => null
+                new NameSet() + " " + new NameSet().removeIf(_ -> true) => names[a, b] true
                 Objects.hash(String.class) == 31 + "java.lang.String".hashCode() => true
                 new HashMap<>(Map.of(String.class, 1, Long.class, 2)).get(Long.class) => 2
                 new HashMap<>(Map.of(2, new int[5], 1, new int[7])).entrySet().iterator().next().getValue().length => 7
@@ -164,12 +174,20 @@ class ModelDeterminismTest {
                 listHashOrder(createKeys(_ -> new ConstantKey())) => equal hash codes
                 new ArrayList<>(Collections.unmodifiableSet(new HashSet<>(List.of(Long.class, Byte.class)))) => key of java.lang.Class
                 new IdentityHashMap<>(Map.of(1, 1, 2, 2)).values() => IdentityHashMap
+                getFailure(() -> new ClassTable().replaceAll((_, value) -> value)) => key of java.lang.Class
+                new HashSet<>(List.of(Long.class, Byte.class)).removeIf(_ -> false) => key of java.lang.Class
+                new ClassTable().toString() => key of java.lang.Class
+                "table=" + new ClassTable() => key of java.lang.Class
+                new StringBuilder().append(new ClassTable()) => key of java.lang.Class
+                new ClassTable().listValues() => key of java.lang.Class
                 ZoneId.SHORT_IDS.keySet() => that the JDK created
                 """;
         return createTests(table, (result, expected) -> {
             String message = String.valueOf(
                     assertThrows(NondeterminismError.class, result::get).getMessage());
-            assertTrue(message.contains(expected) && message.contains(" at lab.Custom."), message);
+            assertTrue(
+                    message.contains(expected) && message.matches("(?s).* at lab.Custom(\\$ClassTable)?\\..*"),
+                    message);
         });
     }
 

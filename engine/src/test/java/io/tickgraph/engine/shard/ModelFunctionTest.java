@@ -20,6 +20,8 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.output.OutputDecoder;
@@ -101,6 +103,25 @@ final class ModelFunctionTest {
                 OutputDecoder.decodeOutput(
                         model, 0, run.executeNextTick().outputs().getFirst(), output);
                 assertEquals(Map.of("0ages[200]0", (long) VERTEX_COUNT), output.deltasByCell());
+            }
+        }
+    }
+
+    @Test
+    void refusesGroupValueThatIsNoLabelIndex() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                Counter people = builder.addCounter("people");
+                var column = new GroupColumn(
+                        new VertexAttribute(-1, "region", ValueType.CATEGORY, List.of("north", "south")),
+                        _ -> 1L << 32);
+                builder.addCounterTable("regions", List.of(column), List.of(people), CounterTable.Period.EVERY_TICK);
+                return vertex -> vertex.addToCounter(people, 1);
+            });
+            try (LocalRun run = graph.startRun(model)) {
+                String message = String.valueOf(
+                        assertThrows(ModelException.class, run::executeNextTick).getMessage());
+                assertTrue(message.contains("'region' has no label with index=4294967296"), message);
             }
         }
     }

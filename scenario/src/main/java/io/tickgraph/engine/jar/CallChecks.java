@@ -4,21 +4,24 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.jar.runtime.IterationCheck;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import io.tickgraph.engine.jar.runtime.PlatformCalls;
 import io.tickgraph.engine.jar.runtime.SeedCheckedRandom;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The checks that precede calls without a deterministic replacement. A check throws {@link NondeterminismError} when it
  * is executed, so a library may contain such a call. It leaves the operand stack unchanged.
  */
 final class CallChecks {
-    static final List<CallRule> RULES = List.of(
+    private static final List<CallRule> RULES = List.of(
             CallRule.create(
                     refuseCall(
                             "Use the tick as the time. If a library seeds a generator from the clock, pass it a seeded one."),
@@ -86,17 +89,40 @@ final class CallChecks {
                                     MethodTypeDesc.of(CD_void, CD_Object, CD_Object)),
                     "virtual java/\\S+\\.putAll\\(Ljava/util/Map;\\)"),
             CallRule.create(
-                    (code, _, _) -> code.dup()
-                            .invokestatic(
-                                    Call.describeClass(IterationCheck.class),
-                                    "checkOrder",
-                                    MethodTypeDesc.of(CD_void, CD_Object)),
+                    (code, _, _) -> checkLastArgument(code),
                     // These copy their last argument in its iteration order. The order of a hash table or tree is its
                     // own.
                     "java/(?!\\S*/(Concurrent|Identity|Weak)?(Hash|Tree|Enum)(Map|Set)\\.)\\S+\\.(<init>|addAll|copyOf|join)"
                             + "\\(\\S*Ljava/(util/(Collection|Map)|lang/Iterable);\\)"));
 
+    /**
+     * The checks from scenario version 4 on. A stored run may have executed these calls without depending on the order.
+     * {@link IterationCheck} itself calls {@code keySet}, {@code iterator} and {@code spliterator}, so a check of their
+     * {@code super} calls would recurse.
+     */
+    private static final List<CallRule> VERSION_FOUR_RULES = List.of(
+            CallRule.create(
+                    checkFirstOperand(IterationCheck.class, "checkOrder", CD_Object),
+                    "(virtual|special) java/\\S+\\.(replaceAll\\(Ljava/util/function/BiFunction;|removeIf\\(|toString\\(\\))",
+                    "special java/\\S+\\.((values|entrySet|keys|elements|stream|parallelStream)\\(\\)|(forEach|toArray)\\()",
+                    "java/(lang/String.valueOf|util/Objects.toString)\\(Ljava/lang/Object;"),
+            CallRule.create(
+                    (code, _, _) -> checkLastArgument(code),
+                    "java/lang/StringBu\\w+\\.append\\(Ljava/lang/Object;\\)"));
+
     private CallChecks() {}
+
+    static List<CallRule> listRules(int scenarioVersion) {
+        return scenarioVersion > ScenarioHistory.THIRD_VERSION
+                ? Stream.concat(RULES.stream(), VERSION_FOUR_RULES.stream()).toList()
+                : RULES;
+    }
+
+    private static void checkLastArgument(CodeBuilder code) {
+        code.dup()
+                .invokestatic(
+                        Call.describeClass(IterationCheck.class), "checkOrder", MethodTypeDesc.of(CD_void, CD_Object));
+    }
 
     private static CallRule.Emitter refuseCall(String advice) {
         return (code, call, _) -> {

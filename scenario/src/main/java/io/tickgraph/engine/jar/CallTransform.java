@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Random;
 
 /** Applies {@link CallChecks} and {@link CallReplacements}, and substitutes subclasses for {@code Object} and {@code Random}. */
-record CallTransform(ClassHierarchy hierarchy) implements ClassTransform {
+record CallTransform(ClassHierarchy hierarchy, List<CallRule> checks) implements ClassTransform {
     private static final ClassDesc RANDOM = Call.describeClass(Random.class);
     private static final ClassDesc SEED_CHECKED_RANDOM = Call.describeClass(SeedCheckedRandom.class);
     private static final ClassDesc PLAIN_OBJECT = Call.describeClass(PlainObject.class);
@@ -99,7 +99,7 @@ record CallTransform(ClassHierarchy hierarchy) implements ClassTransform {
 
     /** A constructor or a static method of the jar needs no check, because the calls in its body have theirs. */
     private Optional<CallRule.Emitter> findCheck(Call call) {
-        return findRule(CallChecks.RULES, call)
+        return findRule(checks, call)
                 .filter(_ -> !((call.isConstructor() || call.opcode() == Opcode.INVOKESTATIC)
                         && hierarchy.isDeclaredInJar(call)));
     }

@@ -8,8 +8,8 @@ import java.lang.classfile.ClassModel;
 final class ClassRewriter {
     private final CallTransform calls;
 
-    ClassRewriter(JarContent content) {
-        calls = new CallTransform(new ClassHierarchy(content));
+    ClassRewriter(JarContent content, int scenarioVersion) {
+        calls = new CallTransform(new ClassHierarchy(content), CallChecks.listRules(scenarioVersion));
     }
 
     /** Throws {@link IllegalArgumentException} if {@code classFile} is malformed or needs a later JDK. */

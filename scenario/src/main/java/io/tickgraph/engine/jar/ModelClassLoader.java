@@ -1,6 +1,7 @@
 package io.tickgraph.engine.jar;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.engine.jar.runtime.IdentityHashes;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
@@ -42,19 +43,21 @@ public final class ModelClassLoader extends ClassLoader {
     private final JarContent entries;
     private final UnaryOperator<byte[]> rewriter;
 
+    /** For a jar that release 0.1.0 stored. */
     public ModelClassLoader(byte[] jar) throws IOException {
-        this(jar, true);
+        this(jar, true, ScenarioHistory.FIRST_VERSION);
     }
 
     /** Without {@code rewritesClasses}, the jar's code is not deterministic and must not execute a tick. */
-    public ModelClassLoader(byte[] jar, boolean rewritesClasses) throws IOException {
+    public ModelClassLoader(byte[] jar, boolean rewritesClasses, int scenarioVersion) throws IOException {
         super(NondeterminismError.JAR_LOADER_NAME, ClassLoader.getPlatformClassLoader());
         if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
             throw new InvalidInputException("A model jar requires the default charset UTF-8, found "
                     + Charset.defaultCharset() + ". Remove the JVM option -Dfile.encoding.");
         }
         entries = new JarContent(jar);
-        rewriter = rewritesClasses ? new ClassRewriter(entries)::rewriteClass : UnaryOperator.identity();
+        rewriter =
+                rewritesClasses ? new ClassRewriter(entries, scenarioVersion)::rewriteClass : UnaryOperator.identity();
         clearAssertionStatus();
     }
 

@@ -86,11 +86,7 @@ public final class ModelLoader {
             TrackedParameter parameters, GraphSchema graph, long seed, byte[] modelJar, boolean rewritesJar) {
         try {
             return parameters.getKeys().contains(Scenario.JAR_HASH_KEY)
-                    ? configureJarModel(
-                            parameters,
-                            openJar(parameters.get(Scenario.JAR_HASH_KEY), modelJar, rewritesJar),
-                            graph,
-                            seed)
+                    ? configureJarModel(parameters, openJar(parameters, modelJar, rewritesJar), graph, seed)
                     : ModelDefinition.configure(findBuiltInModel(parameters), parameters, graph, seed);
         } catch (InvalidInputException exception) {
             throw parameters.findMisspelledKey(exception).orElse(exception);
@@ -136,14 +132,16 @@ public final class ModelLoader {
         return models.getFirst();
     }
 
-    private static ModelClassLoader openJar(Parameter jarHash, byte[] modelJar, boolean rewritesClasses) {
+    private static ModelClassLoader openJar(Parameter parameters, byte[] modelJar, boolean rewritesClasses) {
+        Parameter jarHash = parameters.get(Scenario.JAR_HASH_KEY);
         String actualHash = ScenarioFiles.computeSha256(modelJar);
         if (!actualHash.equals(jarHash.asString())) {
             throw jarHash.createError("expected a jar with SHA-256 " + jarHash.asString() + ", found "
                     + (modelJar.length == 0 ? "no jar" : actualHash));
         }
         try {
-            return new ModelClassLoader(modelJar, rewritesClasses);
+            return new ModelClassLoader(
+                    modelJar, rewritesClasses, parameters.getHistory().version());
         } catch (IOException | IllegalArgumentException exception) {
             throw jarHash.createError("the model jar is invalid: " + exception.getMessage());
         }
