@@ -25,8 +25,8 @@ public interface ShardExecutor extends AutoCloseable {
     TickResult executeTick(int tick, long[] globals, BatchSet inbox);
 
     /**
-     * Makes the following ticks rely on no promise of the model: blocks have one row, no update is deferred or early, and a
-     * call whose effects are discarded precedes the others. A model that keeps its promises has the same results. Ignored in
+     * Makes the following ticks and setup rounds rely on no promise of the model: blocks have one row, no update is deferred
+     * or early, and {@link DryRuns} precede the calls of its functions. A model that keeps its promises has the same results. Ignored in
      * a run without {@link NetEffects}.
      */
     void setCrossChecking(boolean isEnabled);

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.local;
 
+import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.GlobalPlan;
@@ -9,6 +10,7 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import java.io.ByteArrayInputStream;
@@ -63,7 +65,7 @@ public final class LocalRun implements AutoCloseable {
         private static long computeChecksum(BatchSet batches) {
             var crc = new CRC32C();
             crc.update(batches.data());
-            return crc.getValue() + Arrays.hashCode(batches.offsets());
+            return Hashing.mix64(crc.getValue()) + Checksums.weighInts(batches.offsets());
         }
     }
 
@@ -187,7 +189,10 @@ public final class LocalRun implements AutoCloseable {
 
     private void executeSetupRound() {
         long[][] terms = new long[executors.length][];
-        pool.runTasks(executors.length, shard -> terms[shard] = executors[shard].computeSetup(globals));
+        pool.runTasks(executors.length, shard -> {
+            executors[shard].setCrossChecking(isCrossChecking);
+            terms[shard] = executors[shard].computeSetup(globals);
+        });
         replaceGlobals(plan.applySetup(globals, SetupTerm.mergeTerms(List.of(terms))));
     }
 
@@ -197,9 +202,13 @@ public final class LocalRun implements AutoCloseable {
         runStateHash = hashRunState();
     }
 
-    /** Hashes what this class keeps between ticks, except for the batches. Any single flipped bit changes the result. */
+    /** Hashes what this class keeps between ticks, except for the batches. The parts have disjoint weights. */
     private long hashRunState() {
-        return (long) nextTick + Arrays.hashCode(globals) + Arrays.hashCode(nextWakeTicks) + Arrays.hashCode(digests);
+        return Checksums.weighInt(0, nextTick)
+                + Checksums.weighWords(1, globals, 0, globals.length)
+                + Checksums.weighWords(1L + globals.length, digests, 0, digests.length)
+                + Checksums.weighInts(
+                        2 * (1L + globals.length + digests.length), nextWakeTicks, 0, nextWakeTicks.length);
     }
 
     private void verifyRunState() {

@@ -38,6 +38,10 @@ public final class Checksums {
         return sum;
     }
 
+    public static long weighWords(long[] words) {
+        return weighWords(0, words, 0, words.length);
+    }
+
     /** Like {@link #weighWords}, for 32-bit values. */
     public static long weighInts(long baseIndex, int[] values, int start, int end) {
         long sum = 0;
@@ -45,6 +49,10 @@ public final class Checksums {
             sum += weighInt(baseIndex + index, values[index]);
         }
         return sum;
+    }
+
+    public static long weighInts(int[] values) {
+        return weighInts(0, values, 0, values.length);
     }
 
     /** Returns the checksum of {@code wordCount} words at {@code address}, of which the first has the index {@code baseIndex}. */

@@ -15,6 +15,7 @@ import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.output.OutputCollector;
 import io.tickgraph.engine.selection.ShardSelection;
@@ -26,7 +27,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
@@ -48,7 +48,7 @@ final class ColumnarExecutor implements ShardExecutor {
     private @Nullable GlobalsView lastView;
 
     /** The hash of the globals of {@link #lastView}. After a mismatch, the next tick is not prepared. */
-    private int lastViewHash;
+    private long lastViewHash;
 
     /** Set while the state is being modified, so it remains set after an exception. */
     private boolean inconsistent;
@@ -130,7 +130,7 @@ final class ColumnarExecutor implements ShardExecutor {
         lastTick.set(tick);
         nextWakeTick.set(findNextWakeTick());
         lastView = view;
-        lastViewHash = Arrays.hashCode(view.globals());
+        lastViewHash = Checksums.weighWords(view.globals());
         return new TickResult(
                 signals.encodeOutbox(),
                 state.getDigest(),
@@ -149,7 +149,7 @@ final class ColumnarExecutor implements ShardExecutor {
     @Override
     public void prepareNextTick() {
         GlobalsView sendingTick = lastView;
-        if (sendingTick == null || Arrays.hashCode(sendingTick.globals()) != lastViewHash) {
+        if (sendingTick == null || Checksums.weighWords(sendingTick.globals()) != lastViewHash) {
             return;
         }
         lastView = null;

@@ -1,12 +1,14 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.engine.ModelException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,22 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class DryRun implements InvocationHandler {
     private final Vertex vertex;
+    private final List<CounterTable> tables;
 
     /** The values that the call has written, by field or timer. */
     private final Map<Object, Object> writtenValues = new HashMap<>();
 
-    private DryRun(Vertex vertex) {
+    private DryRun(Vertex vertex, List<CounterTable> tables) {
         this.vertex = vertex;
+        this.tables = tables;
     }
 
-    /** Ignores a failure of the model, which recurs in the real call for {@code vertex}. */
-    static void callMethod(Consumer<Vertex> method, Vertex vertex) {
-        try {
-            method.accept((Vertex) Proxy.newProxyInstance(
-                    Vertex.class.getClassLoader(), new Class<?>[] {Vertex.class}, new DryRun(vertex)));
-        } catch (Throwable failure) {
-            ModelException.rethrowProcessError(failure);
-        }
+    static void callMethod(Consumer<Vertex> method, Vertex vertex, List<CounterTable> tables) {
+        method.accept((Vertex) Proxy.newProxyInstance(
+                Vertex.class.getClassLoader(), new Class<?>[] {Vertex.class}, new DryRun(vertex, tables)));
     }
 
     @Override
@@ -47,6 +46,7 @@ final class DryRun implements InvocationHandler {
                     return writtenValues.get(arguments[0]);
                 }
             }
+            case "addToCounter" -> callGroupFunctions((Vertex) proxy, (Counter) arguments[0]);
             default -> {}
         }
         try {
@@ -54,6 +54,16 @@ final class DryRun implements InvocationHandler {
             return method.getReturnType() == void.class ? null : method.invoke(vertex, arguments);
         } catch (InvocationTargetException exception) {
             throw exception.getTargetException();
+        }
+    }
+
+    private void callGroupFunctions(Vertex proxy, Counter counter) {
+        for (CounterTable table : tables) {
+            if (!table.groupFunctions().isEmpty() && table.counters().contains(counter)) {
+                table.groupFunctions().forEach(function -> {
+                    var _ = function.applyAsLong(proxy);
+                });
+            }
         }
     }
 }

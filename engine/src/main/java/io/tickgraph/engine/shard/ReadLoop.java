@@ -1,5 +1,6 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.engine.DryRuns;
 import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
 import java.util.function.ToIntFunction;
@@ -11,8 +12,14 @@ interface ReadLoop {
 
     /** If {@code specialized}, {@code function} is inlined into a loop of its own. */
     static ReadLoop createLoop(ToIntFunction<ShardVertex> function, boolean specialized) {
-        return specialized
+        ReadLoop loop = specialized
                 ? (ReadLoop) Specializer.createClone(MethodHandles.lookup(), ReadLoopTemplate.class, function)
                 : new ReadLoopTemplate(function);
+        return (cursor, vertexCount, results, offset) -> {
+            DryRuns.callInReverse(vertexCount, cursor.getMaxDryRunCount(), position -> {
+                var _ = function.applyAsInt(cursor.moveTo(position));
+            });
+            loop.readVertices(cursor, vertexCount, results, offset);
+        };
     }
 }

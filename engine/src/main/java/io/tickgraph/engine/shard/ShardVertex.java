@@ -72,6 +72,7 @@ final class ShardVertex implements Vertex {
     private int vertex;
 
     private int position;
+    private int maxDryRunCount;
     private ColumnCache cache = ColumnCache.getCurrent();
 
     /** Which call of the model is in progress. See {@link VertexUpdater} for early updates. */
@@ -169,6 +170,15 @@ final class ShardVertex implements Vertex {
             cache.beginBatch(graph, vertices, start, batchSize);
             loop.updateVertices(this, batchSize);
         }
+    }
+
+    /** See {@link io.tickgraph.engine.DryRuns}; 0 unless the executor cross-checks. */
+    int getMaxDryRunCount() {
+        return maxDryRunCount;
+    }
+
+    void setMaxDryRunCount(int count) {
+        maxDryRunCount = count;
     }
 
     /** Moves to one vertex, for reading only. */

@@ -1,10 +1,12 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.BlockProgram;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.api.VertexView;
+import io.tickgraph.engine.DryRuns;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.global.GlobalsView;
@@ -43,6 +45,7 @@ final class VertexUpdater {
     private static final ThreadLocal<IndexList> CLASS_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final List<Trigger> triggers;
+    private final List<CounterTable> counterTables;
     private final VertexProgram vertexProgram;
     private final ProgramLoops loops;
     private final GraphShard graph;
@@ -76,6 +79,7 @@ final class VertexUpdater {
         this.signals = signals;
         this.output = output;
         triggers = program.model().triggers();
+        counterTables = program.model().counterTables();
         vertexProgram = program.model().program();
         loops = program.loops();
         undoLog = state.getUndoLog();
@@ -95,6 +99,9 @@ final class VertexUpdater {
     /** See {@link io.tickgraph.engine.ShardExecutor#setCrossChecking}. */
     void setCrossChecking(boolean isEnabled) {
         isCrossChecking = isEnabled;
+        int maxDryRunCount = isEnabled ? DryRuns.computeMaxCallCount(graph.getShardCount()) : 0;
+        cursor.setMaxDryRunCount(maxDryRunCount);
+        signals.setMaxDryRunCount(maxDryRunCount);
     }
 
     /** Attempts the early updates of the tick of {@code predictedView}, at most once. */
@@ -195,6 +202,12 @@ final class VertexUpdater {
     /** Runs a setup round, which receives a function from a vertex index to its view. */
     long[] runSetupRound(Function<IntFunction<VertexView>, long[]> round) {
         rollBackEarlyUpdates();
+        if (isCrossChecking) {
+            int lastVertex = graph.getVertexCount() - 1;
+            DryRuns.callInReverse(1, 1, _ -> {
+                var _ = round.apply(vertex -> cursor.moveToVertex(lastVertex - vertex));
+            });
+        }
         try {
             return round.apply(cursor::moveToVertex);
         } catch (Throwable failure) {
@@ -305,9 +318,13 @@ final class VertexUpdater {
                 continue;
             }
             // A malformed graph can address the padding of the per-vertex arrays.
-            int lastVertex = Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
             if (isCrossChecking && method != null) {
-                DryRun.callMethod(method, cursor.moveToVertex(lastVertex));
+                DryRuns.callInReverse(
+                        vertices.getSize(),
+                        cursor.getMaxDryRunCount(),
+                        index -> DryRun.callMethod(
+                                method, cursor.moveToVertex(vertices.getValues()[index]), counterTables));
             }
             if (cursor.getView().wakesAllVertices()) {
                 schedule.getTriggerWakes().resetDeferrals(vertices, tick);

@@ -2,13 +2,13 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
-import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** Encoded records that are kept between ticks. */
 final class CheckedRecords implements CheckedState {
     private final CheckedLong recordCount;
     private byte[] bytes = new byte[0];
-    private int checksum = Arrays.hashCode(bytes);
+    private long checksum = computeChecksum(bytes);
     private boolean corrupt;
 
     CheckedRecords(CheckedParts parts) {
@@ -17,7 +17,7 @@ final class CheckedRecords implements CheckedState {
 
     void setRecords(byte[] records, int count) {
         bytes = records;
-        checksum = Arrays.hashCode(records);
+        checksum = computeChecksum(records);
         recordCount.set(count);
     }
 
@@ -33,7 +33,7 @@ final class CheckedRecords implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return !corrupt && checksum == Arrays.hashCode(bytes);
+        return !corrupt && checksum == computeChecksum(bytes);
     }
 
     @Override
@@ -41,5 +41,11 @@ final class CheckedRecords implements CheckedState {
         if (bytes.length > 0) {
             bytes[(int) (bitIndex / Byte.SIZE % bytes.length)] ^= (byte) (1 << (int) (bitIndex % Byte.SIZE));
         }
+    }
+
+    private static long computeChecksum(byte[] records) {
+        var crc = new CRC32C();
+        crc.update(records);
+        return crc.getValue();
     }
 }

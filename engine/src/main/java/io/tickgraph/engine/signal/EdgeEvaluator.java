@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Combiner;
+import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
@@ -9,6 +10,7 @@ import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.WakeFunction;
+import io.tickgraph.engine.DryRuns;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
@@ -53,6 +55,9 @@ final class EdgeEvaluator {
 
     private @Nullable TickView sendingTick;
 
+    /** See {@link DryRuns}. */
+    private int maxDryRunCount;
+
     // The arguments of the current call of evaluateBatch.
     private @Nullable Sink currentSink;
     private int[] currentSlots = IntArrays.EMPTY_ARRAY;
@@ -74,12 +79,20 @@ final class EdgeEvaluator {
         sendingTick = view;
     }
 
+    void setMaxDryRunCount(int count) {
+        maxDryRunCount = count;
+    }
+
     TickView getSendingTick() {
         return Objects.requireNonNull(sendingTick);
     }
 
     /** Stores {@code sign} times the level of each row. Returns false if the wake function depends on the edge or fails. */
     boolean computeRowLevels(EdgeBatch batch, int sign, int[] levels) {
+        if (hasRowLevels) {
+            DryRuns.callInReverse(
+                    batch.rowCount, maxDryRunCount, row -> callWakeFunction(new UnknownEdge(), batch, row));
+        }
         if (hasRowLevels && !loop.computeRowLevels(this, batch, sign, levels)) {
             hasRowLevels = false;
         }
@@ -130,7 +143,22 @@ final class EdgeEvaluator {
     /** Stores the value of each edge of {@code batch}; 0 for a removal whose function fails. */
     void computeValues(EdgeBatch batch, int sign, int[] values) {
         batch.touchEdgeValues(graph, wakeFunctionAttributes);
+        DryRuns.callInReverse(batch.targetCount, maxDryRunCount, position -> {
+            int row = batch.findTargetRows()[position];
+            var cursor = new WakeLevelCursor(graph, batch);
+            cursor.moveTo(row, position, batch.firstEdges[row] + position - batch.rowStarts[row]);
+            callWakeFunction(cursor, batch, row);
+        });
         wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, values);
+    }
+
+    private void callWakeFunction(Edge edge, EdgeBatch batch, int row) {
+        var _ = Objects.requireNonNull(type.findWakeFunction())
+                .computeProbability(edge, getFirstPayloadWord(batch, row));
+    }
+
+    private long getFirstPayloadWord(EdgeBatch batch, int row) {
+        return payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount];
     }
 
     /** Replaces the value of each edge of {@code batch} with {@code sign} times its level. */
@@ -149,10 +177,12 @@ final class EdgeEvaluator {
     int[] computeFactors(EdgeBatch batch, int sign) {
         LongToDoubleFunction function = Objects.requireNonNull(scaledFunction).factor();
         int[] factors = Workspace.getCurrent().cursorBuffers.factors().resize(batch.rowCount);
+        DryRuns.callInReverse(batch.rowCount, maxDryRunCount, row -> {
+            var _ = function.applyAsDouble(getFirstPayloadWord(batch, row));
+        });
         for (int row = 0; row < batch.rowCount; row++) {
             try {
-                factors[row] = Levels.convertToFactor(
-                        function.applyAsDouble(payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount]));
+                factors[row] = Levels.convertToFactor(function.applyAsDouble(getFirstPayloadWord(batch, row)));
             } catch (Throwable _) {
                 factors[row] = sign > 0 ? Levels.MAX_FACTOR : 0;
             }
@@ -190,24 +220,40 @@ final class EdgeEvaluator {
         output.resetRows(batch.remote, SignalCursor.MAX_EDGE_COUNT, bounds.length);
         output.shortRows = true;
         var cursor = new SignalCursor(this, batch, buffers);
+        int[] selectedPositions = skippedTargets == null ? null : workspace.positions.getValues();
+        if (maxDryRunCount > 0 && count > 0) {
+            output.rowCount = Math.min(SignalCursor.MAX_EDGE_COUNT, Math.min(maxDryRunCount, count));
+            loadBlock(cursor, buffers, selectedPositions, count - output.rowCount);
+            DryRuns.callInReverse(output.rowCount, maxDryRunCount, index -> {
+                cursor.moveTo(index);
+                loop.evaluateSignal(cursor);
+            });
+        }
         for (int start = 0; start < count; start += output.rowCount) {
             output.rowCount = Math.min(SignalCursor.MAX_EDGE_COUNT, count - start);
-            if (skippedTargets == null) {
-                listRange(start, output.rowCount, buffers.positions());
-            } else {
-                System.arraycopy(workspace.positions.getValues(), start, buffers.positions(), 0, output.rowCount);
-            }
-            presetRows(output, buffers.wakeUnits());
-            cursor.loadPayloads(output.rowCount);
-            cursor.loadAttributes(edgeFunctionAttributes, output.rowCount);
-            if (usedStream != null) {
-                cursor.prepareDraws(usedStream, output.rowCount);
-            }
+            loadBlock(cursor, buffers, selectedPositions, start);
             loop.evaluateEdges(this, cursor, output.rowCount, buffers.acceptFlags());
             listAcceptedSignals(batch, buffers);
             sink.acceptSignals(output, buffers.wakeUnits());
         }
         edgeFunctionAttributes |= cursor.readAttributes;
+    }
+
+    /** Gives each row of the output an edge, from index {@code start} of {@code selectedPositions}, or of all if it is null. */
+    private void loadBlock(
+            SignalCursor cursor, SignalCursor.Buffers buffers, int @Nullable [] selectedPositions, int start) {
+        int rowCount = buffers.output().rowCount;
+        if (selectedPositions == null) {
+            listRange(start, rowCount, buffers.positions());
+        } else {
+            System.arraycopy(selectedPositions, start, buffers.positions(), 0, rowCount);
+        }
+        presetRows(buffers.output(), buffers.wakeUnits());
+        cursor.loadPayloads(rowCount);
+        cursor.loadAttributes(edgeFunctionAttributes, rowCount);
+        if (usedStream != null) {
+            cursor.prepareDraws(usedStream, rowCount);
+        }
     }
 
     void recordStream(RandomStream stream) {

@@ -149,6 +149,8 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     /** Sets the tick that an edge function sees. */
     abstract void setSendingTick(TickView sendingTick);
 
+    abstract void setMaxDryRunCount(int count);
+
     /** Adds ({@code sign} 1) or removes (-1) the signals of {@code workspace.edges}, whose words are payloads. */
     abstract void applyEdges(int sign, Workspace workspace);
 

@@ -121,6 +121,11 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
+    void setMaxDryRunCount(int count) {
+        evaluator.setMaxDryRunCount(count);
+    }
+
+    @Override
     boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
         return evaluator.computeRowLevels(batch, sign, addends);
     }

@@ -73,6 +73,13 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
+    void setMaxDryRunCount(int count) {
+        if (evaluator != null) {
+            evaluator.setMaxDryRunCount(count);
+        }
+    }
+
+    @Override
     boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
         Arrays.fill(addends, 0, batch.rowCount, sign);
         return GroupTargets.supportsType(type);

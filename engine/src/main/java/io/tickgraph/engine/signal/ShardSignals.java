@@ -44,6 +44,13 @@ public final class ShardSignals {
         }
     }
 
+    /** See {@link io.tickgraph.engine.DryRuns}. */
+    public void setMaxDryRunCount(int count) {
+        for (SignalChannel channel : channels) {
+            channel.getInbox().setMaxDryRunCount(count);
+        }
+    }
+
     public BroadcastSender getBroadcastSender(SignalType type) {
         if (channels[type.index()].getSender() instanceof BroadcastSender sender) {
             return sender;

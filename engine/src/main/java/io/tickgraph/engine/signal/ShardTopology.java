@@ -1,9 +1,9 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ public final class ShardTopology {
     private final int[] firstSlots;
     private final int slotCount;
     private @Nullable FanInClasses fanInClasses;
-    private int fanInChecksum;
+    private long fanInChecksum;
 
     public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
@@ -63,7 +63,7 @@ public final class ShardTopology {
     void discardCorruptFanInClasses() {
         if (fanInClasses != null
                 && !(fanInClasses.slots().isIntact()
-                        && Arrays.hashCode(fanInClasses.classIndexes()) == fanInChecksum)) {
+                        && Checksums.weighInts(fanInClasses.classIndexes()) == fanInChecksum)) {
             fanInClasses = null;
         }
     }
@@ -71,7 +71,7 @@ public final class ShardTopology {
     FanInClasses getFanInClasses() {
         if (fanInClasses == null) {
             fanInClasses = FanInClasses.findClasses(this);
-            fanInChecksum = Arrays.hashCode(fanInClasses.classIndexes());
+            fanInChecksum = Checksums.weighInts(fanInClasses.classIndexes());
         }
         return fanInClasses;
     }

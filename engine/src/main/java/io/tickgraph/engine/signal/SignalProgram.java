@@ -56,7 +56,7 @@ public final class SignalProgram {
                     + cutDegree * (type.payloadBytes() + (GroupTargets.supportsType(type) ? Long.BYTES : 0) + 0.5);
         }
         if (plans.stream().anyMatch(plan -> plan.strategy() == DeliveryStrategy.PULL)) {
-            sizeBytes += Long.BYTES * cutDegree + (directed ? Integer.BYTES * (1 + meanDegree - cutDegree) : 0);
+            sizeBytes += Long.BYTES * cutDegree + (directed ? Long.BYTES * (1 + meanDegree - cutDegree) : 0);
         }
         return sizeBytes + Integer.BYTES;
     }

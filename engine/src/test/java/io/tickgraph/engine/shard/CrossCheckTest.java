@@ -8,20 +8,35 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.Combiner;
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GroupColumn;
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.ScaledWakeFunction;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,16 +99,13 @@ final class CrossCheckTest {
         }
     }
 
-    /** No dry run precedes the calls of an edge function. */
     @Test
     void revealsValueThatFirstEdgeStores() throws IOException {
-        Function<TestGraph, ModelDefinition> createModel = graph -> defineModel(graph.graph(), builder -> {
+        assertRevealsStoredValue((builder, storeFirst) -> {
             Field field = builder.addField("value", FieldType.INT64);
-            var firstId = new AtomicLong(-1);
             SignalType type = builder.addSignalType("signal", 0)
                     .withEdgeFunction(signal -> {
-                        firstId.compareAndSet(-1, signal.getTargetId());
-                        signal.setWord(0, firstId.get());
+                        signal.setWord(0, storeFirst.applyAsLong(signal.getTargetId()));
                         return true;
                     })
                     .buildCombined(Combiner.of(Reduction.SUM));
@@ -102,11 +114,88 @@ final class CrossCheckTest {
                 vertex.broadcast(type);
             };
         });
-        try (TestGraph graph = TestGraph.createStar(directory, 10, 1)) {
-            List<Long> first = computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.ASCENDING);
-            List<Long> second = computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.DESCENDING);
-            expectFailure(AssertionError.class, "not equal", () -> assertNotEquals(first, second));
-        }
+    }
+
+    @Test
+    void revealsValueStoredInBranchThatLastVertexSkips() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> {
+            Field field = builder.addField("value", FieldType.INT64);
+            return vertex -> vertex.setLong(field, vertex.getId() < 5 ? storeFirst.applyAsLong(vertex.getId()) : 0);
+        });
+    }
+
+    @ParameterizedTest(name = "readsEdge={0}")
+    @ValueSource(booleans = {false, true})
+    void revealsValueThatWakeFunctionStores(boolean readsEdge) throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> defineRandomWakes(
+                builder,
+                type -> type.withEdgeFunction(
+                        _ -> true,
+                        (edge, payload) ->
+                                storeFirst.applyAsLong(readsEdge ? edge.getSourceId() : payload) == 0 ? 1 : 0)));
+    }
+
+    @Test
+    void revealsValueThatWakeFactorStores() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> defineRandomWakes(
+                builder,
+                type -> type.withEdgeFunction(
+                        _ -> true,
+                        new ScaledWakeFunction(
+                                (_, _) -> 1, 0, payload -> storeFirst.applyAsLong(payload) == 0 ? 1 : 0))));
+    }
+
+    @Test
+    void revealsValueThatWakeScaleStores() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> defineRandomWakes(
+                builder,
+                type -> type.withEdgeFunction(_ -> true, (_, _) -> 0.9)
+                        .scaleWakeBy((vertex, _) -> storeFirst.applyAsLong(vertex.getId()) == 0 ? 1 : 0)));
+    }
+
+    @Test
+    void revealsValueThatPredicateStores() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> {
+            Field field = builder.addField("value", FieldType.INT64);
+            Sample sample =
+                    builder.addSample("first", 1, vertex -> storeFirst.applyAsLong(vertex.getId()) == vertex.getId());
+            return vertex -> vertex.setLong(field, vertex.isInSample(sample) ? 1 : 0);
+        });
+    }
+
+    @Test
+    void revealsValueThatClassifierStores() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> {
+            Field field = builder.addField("value", FieldType.INT64);
+            Selection selection = builder.addSelection(
+                    "clinic",
+                    builder.addTrigger("always", TriggerRule.ALWAYS),
+                    Quota.ofPriorities(1, 1, 2),
+                    vertex -> storeFirst.applyAsLong(vertex.getId()) == vertex.getId() ? 0 : 1);
+            return vertex -> vertex.setLong(field, vertex.isSelected(selection) ? 1 : 0);
+        });
+    }
+
+    @Test
+    void revealsValueThatGroupFunctionStores() throws IOException {
+        assertRevealsStoredValue((builder, storeFirst) -> {
+            Counter people = builder.addCounter("people");
+            var column = GroupColumn.ofInteger("first", vertex -> storeFirst.applyAsLong(vertex.getId()));
+            builder.addCounterTable("groups", List.of(column), List.of(people), CounterTable.Period.EVERY_TICK);
+            return vertex -> vertex.addToCounter(people, 1);
+        });
+    }
+
+    /** Expected to fail: see journal/bug-known-k4-static-state-agrees.md. */
+    @Test
+    void revealsStoredValueThatIsEqualForFirstAndLastVertex() {
+        expectFailure(
+                AssertionError.class,
+                "not equal",
+                () -> assertRevealsStoredValue((builder, storeFirst) -> {
+                    Field field = builder.addField("value", FieldType.INT64);
+                    return vertex -> vertex.setLong(field, storeFirst.applyAsLong(vertex.getId() % 3));
+                }));
     }
 
     /** The loop would not end if a dry run could not read its own writes. */
@@ -127,6 +216,44 @@ final class CrossCheckTest {
                     computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.ASCENDING),
                     computeDigests(graph, createModel.apply(graph), LocalRun.ShardOrder.DESCENDING));
         }
+    }
+
+    /** Every vertex broadcasts its id in tick 0, and records the tick of its last update. */
+    private static Consumer<Vertex> defineRandomWakes(
+            ModelBuilder builder, UnaryOperator<SignalType.Builder> configureType) {
+        Field field = builder.addField("value", FieldType.INT64);
+        SignalType type = configureType
+                .apply(builder.addSignalType("signal", 1).wakeWithProbability(builder.addRandomStream("wake"), 1))
+                .buildUncombined(1);
+        return vertex -> {
+            vertex.setLong(field, vertex.getTick());
+            if (vertex.getTick() == 0) {
+                vertex.broadcast(type, vertex.getId());
+            }
+        };
+    }
+
+    /** {@code configure} receives a function that always returns the argument of its first call. */
+    private void assertRevealsStoredValue(BiFunction<ModelBuilder, LongUnaryOperator, Consumer<Vertex>> configure)
+            throws IOException {
+        var results = new ArrayList<List<String>>();
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1)) {
+            for (LocalRun.ShardOrder order : LocalRun.ShardOrder.values()) {
+                var firstValue = new AtomicLong(-1);
+                ModelDefinition model = defineModel(
+                        graph.graph(),
+                        builder -> configure.apply(
+                                builder, value -> firstValue.updateAndGet(first -> first < 0 ? value : first)));
+                try (var run = new LocalRun(graph.createProgram(model), graph.shardFiles(), 1, order)) {
+                    results.add(Stream.generate(run::executeNextTick)
+                            .limit(TICK_COUNT)
+                            .map(tick -> tick.digest()
+                                    + Arrays.deepToString(tick.outputs().toArray()))
+                            .toList());
+                }
+            }
+        }
+        assertNotEquals(results.getFirst(), results.getLast());
     }
 
     private void assertOnlyCrossCheckEqualsReference(Function<TestGraph, ModelDefinition> createModel)
