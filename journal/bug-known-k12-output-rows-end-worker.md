@@ -5,13 +5,11 @@ script.
 
 **Symptom.** 500 MB of rows in one tick ended a worker with a heap of 384 MB.
 
-**Cause.** Executors keep unsealed rows on the heap, and only later ticks were held back.
+**Cause.** Executors kept unsealed rows on the heap, and only later ticks were held back.
 
-**Fix.** The task that produces, replays or restores rows reserves them in `PinnedHeap`, as for
-[fields](bug-many-fields-end-worker.md), and sealing releases them. Spilling the rows would let the run continue, but checkpoints
-and seals both read them from memory; that was left. The send queues, which K12 also names, are unchanged.
+**Fix.** [Rows are spilled](bug-unsealed-rows-deadlock-runs.md). The first fix reserved them in `PinnedHeap`, as for
+[fields](bug-many-fields-end-worker.md), and refused those beyond half of the heap. That turned the crash into a deadlock.
 
-**Test.** `HeapLimitTest.stopsRunWhoseRowsExceedTheHeap`, `PinnedHeapTest`.
+**Test.** `HeapLimitTest.completesRunWhoseRowsOfOneTickExceedHalfOfTheHeap`.
 
-**Cost.** One lock per shard and tick with rows. A run whose unsealed rows exceed half of a worker's heap waits for more workers
-or a larger heap.
+**Cost.** That of the spilling.

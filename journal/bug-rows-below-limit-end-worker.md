@@ -1,6 +1,14 @@
-# Rows below the limit end a worker with a small heap (open)
+# Output rows below their limit ended the worker or stalled the run
 
-**Found by** the independent test of the fixes of the engine and the queue, by a model.
+**Found by** the independent test of the fixes, by a model.
 
-With 38 MB of rows per tick and `-Xmx256m`, the worker ended in three of four attempts; with 512 MiB it did not. This is
-[the same bug](bug-output-rows-of-several-ticks-end-worker.md) as another test found, and has its test.
+**Symptom.** With `-Xmx256m`, 38 MB of rows per tick ended the worker in three of four attempts, and stalled the run in the fourth.
+
+**Cause.** The same as for [rows of several ticks](bug-output-rows-of-several-ticks-end-worker.md) and for
+[the deadlock](bug-unsealed-rows-deadlock-runs.md). Rows were also reserved only after they had been allocated.
+
+**Fix.** Rows are spilled. They count toward the size by which a tick, a replay or the loading of a checkpoint is admitted.
+
+**Test.** `HeapLimitTest.completesRunWhoseRowsOfSeveralTicksExceedTheHeap`.
+
+**Cost.** That of the spilling.

@@ -14,6 +14,8 @@ class OverloadTest {
     /** Seven shards whose vertices all send in every tick. */
     private static final int DENSE_VARIANT = 20;
 
+    private static final int EPIDEMIC_VARIANT = 13;
+
     @Test
     void congestedLinksAreNotTakenForPartitions() {
         runUntilTick(20, cluster -> cluster.network.nanosPerBatchByte = 50 * MILLISECOND_NANOS);
@@ -50,6 +52,19 @@ class OverloadTest {
             script.runUntilTick(5);
             script.cluster.workers.getLast().kill();
             script.runUntilTick(10);
+            script.cluster.workers.getLast().start();
+            script.finishRuns();
+        }
+    }
+
+    /** The variant has a snapshot, whose captures read spilled rows as seals and checkpoints do. */
+    @Test
+    void sealsSpilledRowsAcrossTakeover() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            restartWithHeap(script, 3400);
+            script.runUntilTick(45);
+            script.cluster.workers.getLast().kill();
+            script.runUntilTick(60);
             script.cluster.workers.getLast().start();
             script.finishRuns();
         }

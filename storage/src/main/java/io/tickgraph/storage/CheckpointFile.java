@@ -49,12 +49,14 @@ public final class CheckpointFile {
 
     public static void writeCheckpoint(OutputStream target, Header header, StateWriter state) throws IOException {
         var blocks = new BlockOutputStream(target);
-        byte[] encodedHeader = CODEC.encode(header);
+        List<ByteBuffer> encodedHeader = CODEC.encodeSegments(header);
         var output = new DataOutputStream(blocks);
         output.writeInt(MAGIC);
         output.writeInt(FORMAT_VERSION);
-        output.writeInt(encodedHeader.length);
-        output.write(encodedHeader);
+        output.writeInt(BinaryOutput.countBytes(encodedHeader));
+        for (ByteBuffer segment : encodedHeader) {
+            output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
+        }
         state.writeTo(blocks);
         blocks.finishBlocks();
     }

@@ -1,19 +1,19 @@
 package io.tickgraph.systemtests;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** P6: a valid scenario that exceeds a heap fails or waits alone, and names the limit. */
+/** P6: a valid scenario that exceeds a heap completes, or fails or waits alone and names the limit. */
 class HeapLimitTest extends SystemTestBase {
     private static final String EPIDEMIC = """
             ticks = 2
@@ -62,34 +62,48 @@ class HeapLimitTest extends SystemTestBase {
         assertRunCompletes(submitRun(workload.withOverrides("ticks=3")));
     }
 
+    /** Each tick has about 230 MB of rows. */
     @Test
-    void stopsRunWhoseRowsExceedTheHeap() throws Exception {
-        Path jar = ModelJars.buildJar(writeModelSource(8000), createPath("jar"));
-        Path graph = generateGraph(6400, 64, "--mean-degree", 2);
-        TestRun run = submitRun(createWorkload(
-                graph, "ticks = 1\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n"));
-        waitForReason(run, "no room for the output rows");
-        cluster.getClient().cancelRun(run.id());
-        assertRunCompletes(submitRun(createAuditWorkload(graph).withOverrides("ticks=3")));
+    void completesRunWhoseRowsOfOneTickExceedHalfOfTheHeap() throws Exception {
+        waitForSuccess(submitRun(createRowsWorkload(3500, 1)));
     }
 
-    /** Each tick has about 70 MB of rows, and the backpressure allows several ticks whatever the heap. */
+    /** Each tick has about 70 MB of rows. */
     @Test
     void completesRunWhoseRowsOfSeveralTicksExceedTheHeap() throws Exception {
-        expectsHalt = true;
-        String worker = cluster.listWorkers().getFirst();
-        Path jar = ModelJars.buildJar(writeModelSource(1100), createPath("jar"));
-        TestRun run = submitRun(createWorkload(
+        waitForSuccess(submitRun(createRowsWorkload(1100, 8)));
+    }
+
+    /** One tick of each run fits in half of the heap, but not one of all three. */
+    @Test
+    void completesRunsWhoseRowsTogetherExceedTheHeap() throws Exception {
+        Workload workload = createRowsWorkload(1400, 2);
+        var runs = new ArrayList<TestRun>();
+        for (int seed = 0; seed < 3; seed++) {
+            runs.add(submitRun(workload.withOverrides("seed=" + seed)));
+        }
+        for (TestRun run : runs) {
+            waitForSuccess(run);
+        }
+    }
+
+    /** One unit of {@code rowCount} is about 65 KB of rows per tick. */
+    private Workload createRowsWorkload(int rowCount, int tickCount) throws Exception {
+        Path jar = ModelJars.buildJar(writeModelSource(rowCount), createPath("jar"));
+        return createWorkload(
                 generateGraph(6400, 64, "--mean-degree", 2),
-                "ticks = 30\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n"));
-        expectFailure(AssertionError.class, "the completion", () -> {
-            Polling.waitUntil(
-                    "the completion",
-                    run::getStatus,
-                    status ->
-                            status.hasSucceeded() || status.reason().contains("no room") || !cluster.isRunning(worker));
-            assertTrue(run.getStatus().hasSucceeded(), "The heap prevented the completion");
-        });
+                "ticks = " + tickCount + "\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n");
+    }
+
+    private void waitForSuccess(TestRun run) throws Exception {
+        String worker = cluster.listWorkers().getFirst();
+        RunStatus lastStatus = Polling.waitUntil(
+                "the completion",
+                run::getStatus,
+                status -> status.state().isTerminal()
+                        || status.reason().contains("no room")
+                        || !cluster.isRunning(worker));
+        assertEquals(RunState.COMPLETED, lastStatus.state(), lastStatus::toString);
     }
 
     private Path writeModelSource(int rowCount) throws Exception {

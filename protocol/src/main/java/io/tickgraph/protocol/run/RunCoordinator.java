@@ -376,6 +376,12 @@ public final class RunCoordinator {
                 .filter(worker ->
                         worker.health().isHealthy() && !worker.replicas().isEmpty())
                 .mapToLong(worker -> worker.resources().freeDiskBytes()));
+        view.getWorkers().stream()
+                .filter(worker ->
+                        worker.health().isAvailable() && !worker.replicas().isEmpty())
+                .mapToLong(worker -> worker.resources().heapBytes())
+                .min()
+                .ifPresent(archiver::setHeapBytes);
     }
 
     private final class BarrierHost implements Barrier.Host {
@@ -388,7 +394,7 @@ public final class RunCoordinator {
         public void handleCompletedTick(TickMeasurement measurement) {
             tickTimes.recordTick(measurement.tick());
             trace.recordTick(measurement);
-            archiver.handleCompletedTick();
+            archiver.handleCompletedTick(measurement);
             if (placements.recordTick(measurement)) {
                 requestPlan(true);
             }

@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where a {@link WorkerRun} keeps signals. {@code otherBuffers} passes those of its exchange and tasks to a visitor. */
+/** Where a {@link WorkerRun} keeps signals and rows. {@code otherBuffers} passes those of its exchange and tasks to a visitor. */
 record SignalHolders(
         Environment environment,
         CoordinatorView coordinator,
@@ -22,7 +22,7 @@ record SignalHolders(
     @Override
     public void visitBuffers(Consumer<SpillableBytes> visitor) {
         otherBuffers.accept(visitor);
-        streamExecutors().forEach(loaded -> loaded.visitOutboxes(visitor));
+        streamExecutors().forEach(loaded -> loaded.visitBuffers(visitor));
     }
 
     @Override

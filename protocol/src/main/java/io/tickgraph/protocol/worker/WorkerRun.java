@@ -296,7 +296,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         exchange.dropUnreadableInboxes();
         for (int shard : session.getPlacement().memberShards) {
             LoadedShard loaded = findLoaded(shard);
-            if (loaded != null && loaded.hasUnreadableOutbox()) {
+            if (loaded != null && loaded.hasUnreadableBuffer()) {
                 getRunner(shard).discardExecutor();
             }
         }
@@ -304,6 +304,7 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     private void visitOtherBuffers(Consumer<SpillableBytes> visitor) {
         exchange.visitBuffers(visitor);
+        jobs.visitBuffers(visitor);
         Arrays.stream(runners).filter(Objects::nonNull).forEach(runner -> runner.visitTaskBuffers(visitor));
     }
 

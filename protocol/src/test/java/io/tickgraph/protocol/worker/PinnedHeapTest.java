@@ -14,14 +14,14 @@ class PinnedHeapTest {
         var heap = new PinnedHeap(2 * LIMIT_BYTES);
         PinnedHeap.Reservation large = heap.createReservation(1);
         PinnedHeap.Reservation small = heap.createReservation(2);
-        large.addBytes(LIMIT_BYTES, "rows");
+        large.addBytes(LIMIT_BYTES, "fields");
 
         assertThrows(
-                ExecutorLostException.class, () -> heap.createReservation(1).addBytes(1, "rows"));
-        small.addBytes(LIMIT_BYTES / 4, "rows");
-        assertThrows(ExecutorLostException.class, () -> small.addBytes(1, "rows"));
+                ExecutorLostException.class, () -> heap.createReservation(1).addBytes(1, "fields"));
+        small.addBytes(LIMIT_BYTES / 4, "fields");
+        assertThrows(ExecutorLostException.class, () -> small.addBytes(1, "fields"));
 
-        large.shrinkTo(0);
-        small.addBytes(LIMIT_BYTES / 2, "rows");
+        large.releaseBytes();
+        small.addBytes(LIMIT_BYTES / 2, "fields");
     }
 }

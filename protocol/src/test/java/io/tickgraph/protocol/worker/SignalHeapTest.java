@@ -82,6 +82,29 @@ class SignalHeapTest {
     }
 
     @Test
+    void keepsNoObsoleteSignalsOnDiskForUnsealedRows() throws IOException {
+        var run = new Run(1, Long.MAX_VALUE);
+        for (int index = 0; index < 200; index++) {
+            run.buffers.add(SpillableBytes.wrapRows(createContent(index)));
+            run.heap.recordAllocation(BUFFER_BYTES);
+            run.addBuffers(1);
+        }
+        environment.runFor(1000);
+        assertTrue(run.countResidentBytes() <= BUDGET_BYTES);
+
+        for (int index = 0; index < 200; index++) {
+            run.buffers.remove(index + 1);
+        }
+        environment.runFor(1000);
+        long fileBytes =
+                listFiles().stream().mapToLong(path -> path.toFile().length()).sum();
+        assertEquals(200 * BUFFER_BYTES - run.countResidentBytes(), fileBytes);
+        for (int index = 0; index < 200; index++) {
+            assertArrayEquals(createContent(index), run.buffers.get(index).readArray());
+        }
+    }
+
+    @Test
     void detectsDamagedSpillFile() throws IOException {
         var run = new Run(1, Long.MAX_VALUE);
         run.addBuffers(100);

@@ -11,6 +11,7 @@ import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 /** Turns committed output rows and states into replicated blobs, and ends the run when nothing is left to save. */
 public final class Archiver {
 
-    /** Executors keep unsealed rows on the heap and in their checkpoints. */
+    /** Executors keep unsealed rows on the heap or in spill files, and in their checkpoints. */
     private static final long SEAL_BYTES_PER_WORKER = 6L << 20;
 
     /** Releases stop above this multiple of {@link #SEAL_BYTES_PER_WORKER}. */
@@ -40,6 +41,7 @@ public final class Archiver {
     private final BlobLocations locations;
     private final NodeDirectory directory;
     private final Snapshotter snapshotter;
+    private final UnsealedRowLimit rowLimit = new UnsealedRowLimit();
 
     /** From the start of a {@link Job.StoreOutputs} until its parts are replicated. */
     private boolean isSealing;
@@ -84,13 +86,21 @@ public final class Archiver {
         return snapshotter.blocksRelease() || awaitsSeal();
     }
 
-    /** Returns whether the barrier must wait until committed output rows are sealed. */
+    /** Returns whether the barrier must wait until output rows are sealed. */
     public boolean awaitsSeal() {
-        return getUnsealedFraction() > MAX_UNSEALED_FRACTION;
+        return getUnsealedFraction() > MAX_UNSEALED_FRACTION || computeRowLimitFraction() > 1;
+    }
+
+    /** Takes the smallest heap among the workers with replicas. */
+    public void setHeapBytes(long heapBytes) {
+        rowLimit.setHeapBytes(heapBytes);
     }
 
     /** Called when a tick has passed the barrier, before the next is released. */
-    public void handleCompletedTick() {
+    public void handleCompletedTick(TickMeasurement measurement) {
+        if (keepsOutputs()) {
+            rowLimit.addTick(measurement);
+        }
         snapshotter.handleCompletedTick();
     }
 
@@ -179,11 +189,17 @@ public final class Archiver {
                 / Math.max(1, proposer.getRun().activity().workerNames().size());
     }
 
+    private double computeRowLimitFraction() {
+        return rowLimit.computeFillFraction(proposer.getRun().archive().sealedTick());
+    }
+
     /** The interval grows with the number of parts, so that a long run does not accumulate many small ones. */
     private boolean isSealDue() {
         long intervalNanos = environment.getSettings().run().sealIntervalNanos()
                 + proposer.getRun().archive().outputParts().size() * 100L * MILLISECOND_NANOS;
-        return environment.getNanos() - lastSealNanos >= intervalNanos || getUnsealedFraction() >= 1;
+        return environment.getNanos() - lastSealNanos >= intervalNanos
+                || getUnsealedFraction() >= 1
+                || computeRowLimitFraction() > 0.5;
     }
 
     private void sealOutputs(Frontier committed) {

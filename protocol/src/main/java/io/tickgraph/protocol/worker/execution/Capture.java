@@ -12,13 +12,10 @@ import java.util.function.Consumer;
 /**
  * The state of a shard at one position, open for writing until {@code release} runs on the event loop.
  *
- * @param verifyInputs throws {@link CorruptStateException} if the graph copy or the header's output rows have changed
+ * @param verifyTopology throws {@link CorruptStateException} if the graph copy has changed
  */
 record Capture(
-        CheckpointFile.Header header,
-        StateCapture state,
-        Runnable verifyInputs,
-        Consumer<Optional<Throwable>> release) {
+        CapturedResults results, StateCapture state, Runnable verifyTopology, Consumer<Optional<Throwable>> release) {
     static void checkDigest(long actualDigest, long expectedDigest) {
         if (actualDigest != expectedDigest) {
             throw new CorruptStateException(String.format(
@@ -28,11 +25,11 @@ record Capture(
 
     /** Writes a checkpoint file, or fails before its end marker if memory is corrupt. Runs in a task. */
     void writeTo(OutputStream output) throws IOException {
-        CheckpointFile.writeCheckpoint(output, header, this::writeState);
-    }
-
-    private void writeState(OutputStream output) throws IOException {
-        verifyInputs.run();
-        checkDigest(state.writeTo(output), header.digest());
+        CheckpointFile.Header header = results.readHeader();
+        CheckpointFile.writeCheckpoint(output, header, stateOutput -> {
+            verifyTopology.run();
+            results.verifyRows(header);
+            checkDigest(state.writeTo(stateOutput), results.digest());
+        });
     }
 }

@@ -138,7 +138,7 @@ public final class CheckpointWriter {
                 lane,
                 () -> {
                     capture.writeTo(output);
-                    return capture.header().position();
+                    return capture.results().position();
                 },
                 position -> {
                     pendingByShard.put(shard, new Uncommitted(file, position));

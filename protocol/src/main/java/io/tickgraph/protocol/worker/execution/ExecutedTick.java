@@ -8,7 +8,6 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.worker.common.RunDescription;
-import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.BitSet;
@@ -39,7 +38,7 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);
-        var output = new RetainedRows(new CheckpointFile.OutputChunk(request.tick(), result.output()));
+        var output = new RetainedRows(request.tick(), result.output());
         var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
         var consumed =
                 new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.getInbox(), shard, false));
@@ -74,7 +73,9 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
     }
 
     long getHeapBytes() {
-        return (long) record.bytes().length + outbox.data().length;
+        return (long) record.bytes().length
+                + outbox.data().length
+                + output.data().getSizeBytes();
     }
 
     long getBusyNanos() {

@@ -68,10 +68,10 @@ final class ExecutorSlot {
         return state == State.IDLE || state == State.BUSY ? loaded : null;
     }
 
-    /** A task may read the outboxes of its executor even after that was discarded. */
+    /** A task or a capture may read the outboxes and rows of its executor even after that was discarded. */
     void visitTaskBuffers(Consumer<SpillableBytes> visitor) {
-        if (loaded != null && pendingTask != null) {
-            loaded.visitOutboxes(visitor);
+        if (loaded != null && userCount > 0) {
+            loaded.visitBuffers(visitor);
         }
     }
 
@@ -91,10 +91,15 @@ final class ExecutorSlot {
                 && loader.hasInputs(shard);
     }
 
-    /** Starts loading, if memory permits. Requires {@link #canLoad}. */
+    /**
+     * Starts loading, if memory permits. Requires {@link #canLoad}.
+     *
+     * @param checkpointBytes the size of the checkpoint file, if there is one
+     */
     void loadExecutor(
             Environment.Lane lane,
             boolean hasCheckpoint,
+            long checkpointBytes,
             Consumer<LoadedShard> onSuccess,
             Consumer<Throwable> onFailure) {
         state = loader.tryReserveMemory(shard) ? State.LOADING : State.OUT_OF_MEMORY;
@@ -102,6 +107,7 @@ final class ExecutorSlot {
             submitAllocatingTask(
                     createLauncher(lane),
                     loader.createLoadTask(shard, hasCheckpoint),
+                    hasCheckpoint ? loader.estimateHeaderHeapBytes(shard, checkpointBytes) : 0,
                     LoadedShard::getLastTickBytes,
                     () -> state = State.RELEASING,
                     result -> {
@@ -133,7 +139,8 @@ final class ExecutorSlot {
             Runnable onRefused,
             Consumer<T> onSuccess,
             Consumer<Throwable> onFailure) {
-        submitAllocatingTask(launcher, beginTask(task), measureResult, onRefused, onSuccess, onFailure);
+        submitAllocatingTask(
+                launcher, beginTask(task), estimateTaskBytes(), measureResult, onRefused, onSuccess, onFailure);
     }
 
     boolean isThrottled() {
@@ -204,21 +211,19 @@ final class ExecutorSlot {
     }
 
     private long estimateTaskBytes() {
-        if (loaded == null) {
-            return 0;
-        }
-        return loaded.getPosition().tick() < 0 ? loader.estimateSignalBytes(shard) : loaded.getLastTickBytes();
+        LoadedShard current = Objects.requireNonNull(loaded);
+        return current.getPosition().tick() < 0 ? loader.estimateSignalBytes(shard) : current.getLastTickBytes();
     }
 
     private <T> void submitAllocatingTask(
             Launcher<Optional<T>> launcher,
             Callable<T> task,
+            long expectedBytes,
             ToLongFunction<T> measureResult,
             Runnable onRefused,
             Consumer<T> onSuccess,
             Consumer<Throwable> onFailure) {
-        TaskAdmission.Attempt<T> attempt =
-                loader.heap.getAdmission().createAttempt(task, estimateTaskBytes(), measureResult);
+        TaskAdmission.Attempt<T> attempt = loader.heap.getAdmission().createAttempt(task, expectedBytes, measureResult);
         Runnable retry = () -> {
             isThrottled = false;
             onIdle.run();

@@ -10,11 +10,13 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +46,9 @@ public final class JobRunner {
 
     /** The value is empty while the request is being served. */
     private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
+
+    /** The rows that running seals read, even if their executors are discarded meanwhile. */
+    private final Map<Key, List<OutputPacker.ShardRows>> sealingRows = new LinkedHashMap<>();
 
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
@@ -115,6 +120,13 @@ public final class JobRunner {
         }
     }
 
+    public void visitBuffers(Consumer<SpillableBytes> visitor) {
+        sealingRows
+                .values()
+                .forEach(outputs ->
+                        outputs.forEach(output -> visitor.accept(output.rows().data())));
+    }
+
     /** Keeps only one large result at a time. */
     private void runSetupRound(Key key, Order.JobRequest request) {
         results.values()
@@ -146,7 +158,7 @@ public final class JobRunner {
         var outputs = new ArrayList<OutputPacker.ShardRows>();
         for (int index = 0; index < executors.size(); index++) {
             for (RetainedRows rows : executors.get(index).getUnsealedRows()) {
-                if (rows.chunk().tick() >= range.firstTick() && rows.chunk().tick() <= range.lastTick()) {
+                if (rows.tick() >= range.firstTick() && rows.tick() <= range.lastTick()) {
                     outputs.add(new OutputPacker.ShardRows(key.shards().get(index), rows));
                 }
             }
@@ -156,7 +168,7 @@ public final class JobRunner {
             results.remove(key);
         } else if (outputs.isEmpty()) {
             sendResult(key, NO_VALUES, List.of());
-        } else {
+        } else if (sealingRows.putIfAbsent(key, outputs) == null) {
             byte[] schema = run.spec().getSpecAt(range.firstTick()).resultSchema();
             scope.submit(
                     Environment.Lane.DISK,
@@ -169,6 +181,7 @@ public final class JobRunner {
     /** Stores the elements of {@code parts} that follow the {@code stored} ones, one at a time. */
     private void storeParts(Key key, List<OutputPacker.Part> parts, List<Report.StoredBlob> stored) {
         if (stored.size() == parts.size()) {
+            sealingRows.remove(key);
             sendResult(key, NO_VALUES, List.copyOf(stored));
             return;
         }
@@ -184,6 +197,7 @@ public final class JobRunner {
     }
 
     private void handleOutputFailure(Key key, Throwable failure) {
+        sealingRows.remove(key);
         key.shards().forEach(shard -> runners.apply(shard).handleWriteFailure(failure));
         handleStoreFailure(key, failure);
     }

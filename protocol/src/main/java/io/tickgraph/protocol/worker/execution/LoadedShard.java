@@ -6,6 +6,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.heap.Outbox;
+import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
 public final class LoadedShard implements AutoCloseable {
     final ShardExecutor executor;
-    final ExecutorHeap heap;
+    private final PinnedHeap.Reservation heap;
 
     /** Closed at once if the executor has a copy of its own. */
     private final ResidentBlobs.Copy topology;
@@ -54,17 +55,19 @@ public final class LoadedShard implements AutoCloseable {
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
     private long rowGrowthBytes;
-    private long unsealedRowBytes;
 
     private volatile @Nullable StateCapture capture;
 
-    LoadedShard(ShardExecutor executor, ResidentBlobs.Copy topology, ExecutorHeap heap, CheckpointFile.Header header) {
+    /** Keeps the spill files of the open capture, whose outbox and rows may become obsolete before they are written. */
+    private volatile @Nullable CapturedResults capturedResults;
+
+    LoadedShard(
+            ShardExecutor executor,
+            ResidentBlobs.Copy topology,
+            PinnedHeap.Reservation heap,
+            CheckpointFile.Header header) {
         this.heap = heap;
-        header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk)));
-        unsealedRows.forEach(heap::reserveRows);
-        unsealedRowBytes = header.outputs().stream()
-                .mapToLong(chunk -> chunk.rows().length)
-                .sum();
+        header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk.tick(), chunk.rows())));
         this.executor = executor;
         this.topology = topology;
         if (executor instanceof IsolatedExecutor) {
@@ -74,7 +77,10 @@ public final class LoadedShard implements AutoCloseable {
         verifiedPosition = position;
         loadedTick = position.tick();
         digest = header.digest();
-        lastTickBytes = header.outbox().data().length;
+        lastTickBytes = header.outbox().data().length
+                + header.outputs().stream()
+                        .mapToLong(chunk -> chunk.rows().length)
+                        .sum();
         outboxes.put(position.tick(), new Outbox(header.outbox()));
     }
 
@@ -82,12 +88,18 @@ public final class LoadedShard implements AutoCloseable {
         return position;
     }
 
-    public void visitOutboxes(Consumer<SpillableBytes> visitor) {
+    public void visitBuffers(Consumer<SpillableBytes> visitor) {
         outboxes.reversed().values().forEach(outbox -> visitor.accept(outbox.data()));
+        unsealedRows.forEach(rows -> visitor.accept(rows.data()));
+        CapturedResults captured = capturedResults;
+        if (captured != null) {
+            captured.visitBuffers(visitor);
+        }
     }
 
-    public boolean hasUnreadableOutbox() {
-        return outboxes.values().stream().anyMatch(outbox -> outbox.data().isUnreadable());
+    public boolean hasUnreadableBuffer() {
+        return outboxes.values().stream().anyMatch(outbox -> outbox.data().isUnreadable())
+                || unsealedRows.stream().anyMatch(rows -> rows.data().isUnreadable());
     }
 
     public long countUnverifiedBytes() {
@@ -96,7 +108,7 @@ public final class LoadedShard implements AutoCloseable {
                 .sum();
     }
 
-    /** Returns the heap that the signals of the last tick took. */
+    /** Returns the heap that the signals and rows of the last tick, or of the checkpoint, took. */
     long getLastTickBytes() {
         return lastTickBytes;
     }
@@ -176,7 +188,6 @@ public final class LoadedShard implements AutoCloseable {
         if (report.outputBytes() > 0) {
             unsealedRows.add(executed.output());
             rowGrowthBytes += report.outputBytes();
-            unsealedRowBytes += report.outputBytes();
         }
         earlyNanos = -1;
         lastTickNanos = executed.getBusyNanos();
@@ -216,8 +227,6 @@ public final class LoadedShard implements AutoCloseable {
         outboxes.clear();
         uncommittedReports.clear();
         unsealedRows.clear();
-        unsealedRowBytes = 0;
-        heap.retainRows(0);
     }
 
     void dropObsoleteResults(int committedTick, int sealedTick) {
@@ -227,12 +236,9 @@ public final class LoadedShard implements AutoCloseable {
         while (!uncommittedReports.isEmpty() && uncommittedReports.firstKey() <= committedTick) {
             uncommittedReports.pollFirstEntry();
         }
-        while (!unsealedRows.isEmpty() && unsealedRows.getFirst().chunk().tick() <= sealedTick) {
-            int sizeBytes = unsealedRows.removeFirst().chunk().rows().length;
-            rowGrowthBytes -= sizeBytes;
-            unsealedRowBytes -= sizeBytes;
+        while (!unsealedRows.isEmpty() && unsealedRows.getFirst().tick() <= sealedTick) {
+            rowGrowthBytes -= unsealedRows.removeFirst().data().getSizeBytes();
         }
-        heap.retainRows(unsealedRowBytes);
     }
 
     /** Returns the task that captures the present state, for a snapshot if {@code runKey} is that of snapshots. */
@@ -242,31 +248,20 @@ public final class LoadedShard implements AutoCloseable {
             busyNanosSinceCheckpoint = 0;
             rowGrowthBytes = 0;
         }
-        List<RetainedRows> rows = getUnsealedRows();
-        LogPosition capturedPosition = position;
-        long capturedDigest = digest;
-        Outbox outbox = outboxes.lastEntry().getValue();
-        Runnable verifyInputs = () -> {
-            verifyTopology();
-            rows.forEach(RetainedRows::verifyChecksum);
-        };
+        var results = new CapturedResults(
+                runKey, shard, position, digest, outboxes.lastEntry().getValue(), getUnsealedRows());
+        capturedResults = results;
         return () -> {
-            var header = new CheckpointFile.Header(
-                    runKey,
-                    shard,
-                    capturedPosition,
-                    capturedDigest,
-                    outbox.readBatches(),
-                    rows.stream().map(RetainedRows::chunk).toList());
             StateCapture opened = executor.captureState(isSnapshot);
             capture = opened;
-            return new Capture(header, opened, verifyInputs, release);
+            return new Capture(results, opened, this::verifyTopology, release);
         };
     }
 
     void closeCapture() {
         StateCapture open = capture;
         capture = null;
+        capturedResults = null;
         if (open != null) {
             open.close();
         }
@@ -281,7 +276,7 @@ public final class LoadedShard implements AutoCloseable {
 
     @Override
     public void close() {
-        heap.close();
+        heap.releaseBytes();
         closeCapture();
         executor.close();
         if (!(executor instanceof IsolatedExecutor)) {

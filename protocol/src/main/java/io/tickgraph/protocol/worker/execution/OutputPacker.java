@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,21 +43,17 @@ final class OutputPacker {
         }
         return List.of(new Part(
                 Archive.OutputPart.ALL_TABLES,
-                target -> writeRecords(
-                        target,
-                        outputs,
-                        output -> output,
-                        output -> output.rows().chunk().rows())));
+                target -> writeRecords(target, outputs, output -> output, (_, rows) -> rows)));
     }
 
     private static List<Part> splitTables(ResultSchema schema, List<ShardRows> outputs) {
         var indexedOutputs = new ArrayList<IndexedRows>();
         for (ShardRows output : outputs) {
-            byte[] bytes = output.rows().chunk().rows();
+            byte[] bytes = output.rows().data().readArray();
             if (bytes.length > 0) {
                 indexedOutputs.add(new IndexedRows(output, OutputDecoder.findTableOffsets(schema, bytes)));
             }
-            output.rows().verifyChecksum();
+            output.rows().verifyChecksum(bytes);
         }
         List<String> names = Stream.concat(
                         schema.rowTables().stream().map(RowTable::name),
@@ -68,8 +65,8 @@ final class OutputPacker {
             List<IndexedRows> selected = indexedOutputs.stream()
                     .filter(output -> OutputDecoder.hasRecords(output.tableOffsets(), tableIndex))
                     .toList();
-            Function<IndexedRows, byte[]> extractRows = output -> OutputDecoder.extractTable(
-                    output.source().rows().chunk().rows(), output.tableOffsets(), tableIndex);
+            BiFunction<IndexedRows, byte[], byte[]> extractRows =
+                    (output, rows) -> OutputDecoder.extractTable(rows, output.tableOffsets(), tableIndex);
             if (!selected.isEmpty()) {
                 parts.add(new Part(name, target -> writeRecords(target, selected, IndexedRows::source, extractRows)));
             }
@@ -78,17 +75,21 @@ final class OutputPacker {
     }
 
     private static <T> void writeRecords(
-            OutputStream target, List<T> records, Function<T, ShardRows> getSource, Function<T, byte[]> getBytes)
+            OutputStream target,
+            List<T> records,
+            Function<T, ShardRows> getSource,
+            BiFunction<T, byte[], byte[]> extractRows)
             throws IOException {
         var output = new DataOutputStream(new AdaptiveGzipOutputStream(target));
         for (T record : records) {
             ShardRows source = getSource.apply(record);
-            byte[] bytes = getBytes.apply(record);
+            byte[] rows = source.rows().data().readArray();
+            byte[] bytes = extractRows.apply(record, rows);
             output.writeInt(source.shard());
-            output.writeInt(source.rows().chunk().tick());
+            output.writeInt(source.rows().tick());
             output.writeInt(bytes.length);
             output.write(bytes);
-            source.rows().verifyChecksum();
+            source.rows().verifyChecksum(rows);
         }
         output.close();
     }

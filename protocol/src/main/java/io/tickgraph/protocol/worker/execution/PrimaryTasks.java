@@ -109,7 +109,6 @@ final class PrimaryTasks {
                 () -> {
                     ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
                     heap.checkShardBytes(executed.outbox().data().length);
-                    loaded.heap.reserveRows(executed.output());
                     if (run.spec().replaysAll()) {
                         // Any difference from this result fails the run, so corrupt memory must not produce one. A
                         // later verification would be lost with the executor in a migration or a crash.

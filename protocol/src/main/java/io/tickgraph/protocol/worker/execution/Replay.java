@@ -10,7 +10,7 @@ import java.util.concurrent.Callable;
 
 /** One task that executes consecutive log records again, and compares each result with the recorded position. */
 final class Replay {
-    /** Small records can yield large outboxes. */
+    /** Small records can yield large outboxes and many output rows. */
     private static final long MAX_HEAP_BYTES = 32L << 20;
 
     private final RunDescription run;
@@ -38,7 +38,6 @@ final class Replay {
                 loaded.executor.verifyState();
                 return false;
             }
-            loaded.heap.reserveRows(executed.output());
             reproducedTicks.add(executed);
             heapBytes += executed.getHeapBytes();
             // Two records per slice let a standby gain on a primary with which it takes turns.

@@ -1,24 +1,31 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.storage.CheckpointFile;
 import java.util.zip.CRC32C;
 
-/** The output rows of one tick, which stay in memory until they are sealed. */
-record RetainedRows(CheckpointFile.OutputChunk chunk, long checksum) {
-    RetainedRows(CheckpointFile.OutputChunk chunk) {
-        this(chunk, computeChecksum(chunk));
+/** The output rows of one tick, which stay in memory or in a spill file until they are sealed. */
+record RetainedRows(int tick, SpillableBytes data, long checksum) {
+    RetainedRows(int tick, byte[] rows) {
+        this(tick, SpillableBytes.wrapRows(rows), computeChecksum(rows));
     }
 
-    void verifyChecksum() {
-        if (computeChecksum(chunk) != checksum) {
-            throw new CorruptStateException("The output rows of tick " + chunk.tick() + " have changed in memory");
+    /** Runs in a task; see {@link SpillableBytes#readArray}. */
+    CheckpointFile.OutputChunk readChunk() {
+        return new CheckpointFile.OutputChunk(tick, data.readArray());
+    }
+
+    /** Checks {@code rows}, which were read from {@code data}, after their last use. */
+    void verifyChecksum(byte[] rows) {
+        if (computeChecksum(rows) != checksum) {
+            throw new CorruptStateException("The output rows of tick " + tick + " have changed in memory");
         }
     }
 
-    private static long computeChecksum(CheckpointFile.OutputChunk chunk) {
+    private static long computeChecksum(byte[] rows) {
         var checksum = new CRC32C();
-        checksum.update(chunk.rows());
+        checksum.update(rows);
         return checksum.getValue();
     }
 }

@@ -54,7 +54,10 @@ final class SecondExecution {
                 Environment.Lane.DISK,
                 loader.createLoadTask(
                         shard, store.getReplica(shard).getCheckpoint().tick() >= 0),
-                loaded -> replaySlice(loaded, loaded.getPosition()),
+                loaded -> {
+                    loaded.dropAllResults();
+                    replaySlice(loaded, loaded.getPosition());
+                },
                 _ -> {
                     loader.releaseShard(shard, null);
                     onFinished.accept(false);

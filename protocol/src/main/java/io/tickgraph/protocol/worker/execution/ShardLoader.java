@@ -6,6 +6,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.CheckpointFile;
@@ -61,6 +62,11 @@ public final class ShardLoader {
                         - run.getTopology(shard).sizeBytes());
     }
 
+    /** A checkpoint's outbox and rows are on the heap twice while they are decoded. Its state is streamed. */
+    long estimateHeaderHeapBytes(int shard, long checkpointBytes) {
+        return 2 * Math.max(0, checkpointBytes - run.spec().stateBytes()[shard]);
+    }
+
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
         boolean fits = sizeBytes <= memory.getFreeBytes(use);
@@ -80,23 +86,24 @@ public final class ShardLoader {
     Callable<LoadedShard> createLoadTask(int shard, boolean hasCheckpoint) {
         ShardProgram model = Objects.requireNonNull(processes.findProgram(shard, use));
         return () -> {
-            var pinned = new ExecutorHeap(heap.createPinnedReservation(), model.estimateExecutorHeapBytes());
+            PinnedHeap.Reservation pinned = heap.createPinnedReservation();
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {
-                pinned.reserveExecutor();
+                pinned.addBytes(model.estimateExecutorHeapBytes(), "the fields of another shard");
                 return resources.addResource(
                         hasCheckpoint
                                 ? restoreWithRetry(model, shard, topology, pinned)
                                 : createInitial(model, shard, topology, pinned));
             } catch (IOException | RuntimeException | Error failure) {
-                pinned.close();
+                pinned.releaseBytes();
                 topology.close();
                 throw failure;
             }
         };
     }
 
-    private LoadedShard createInitial(ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned) {
+    private LoadedShard createInitial(
+            ShardProgram model, int shard, ResidentBlobs.Copy topology, PinnedHeap.Reservation pinned) {
         BatchSet outbox = BatchSet.createEmpty(run.spec().getShardCount());
         var header = new CheckpointFile.Header(run.runKey(), shard, LogPosition.INITIAL, 0, outbox, List.of());
         return new LoadedShard(model.createExecutor(shard, topology.getSegment()), topology, pinned, header);
@@ -104,7 +111,8 @@ public final class ShardLoader {
 
     /** The first failure may have been a transient read error. */
     private LoadedShard restoreWithRetry(
-            ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned) throws IOException {
+            ShardProgram model, int shard, ResidentBlobs.Copy topology, PinnedHeap.Reservation pinned)
+            throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
                 return restoreExecutor(model, shard, topology, pinned);
@@ -126,7 +134,8 @@ public final class ShardLoader {
         }
     }
 
-    private LoadedShard restoreExecutor(ShardProgram model, int shard, ResidentBlobs.Copy topology, ExecutorHeap pinned)
+    private LoadedShard restoreExecutor(
+            ShardProgram model, int shard, ResidentBlobs.Copy topology, PinnedHeap.Reservation pinned)
             throws IOException {
         ShardExecutor executor = model.createExecutor(shard, topology.getSegment());
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {

@@ -313,6 +313,7 @@ public final class ShardRunner {
         slot.loadExecutor(
                 run.spec().isHeavy(shard) ? Environment.Lane.DISK : selectLane(),
                 checkpoint.tick() >= 0,
+                replica.getLayout().sizeBytes(),
                 loaded -> {
                     if (replica.contains(loaded.getPosition())) {
                         publishOutbox(loaded.getPosition().tick());

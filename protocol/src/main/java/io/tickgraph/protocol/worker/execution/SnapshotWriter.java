@@ -29,7 +29,7 @@ import java.util.function.IntFunction;
  * have that state any more. A repeated request gets the latest result.
  */
 public final class SnapshotWriter {
-    /** A paced write occupies a disk thread while it waits, so large ones run one at a time. */
+    /** A paced write occupies a disk thread and has its header on the heap, so large ones run one at a time. */
     private static final long MAX_CONCURRENT_WRITE_BYTES = 32L << 20;
 
     /** Later ticks may make a capture copy its whole state. Open captures get this part of the unreserved memory. */
@@ -128,7 +128,7 @@ public final class SnapshotWriter {
     }
 
     private void queueWrite(Request request, Capture capture) {
-        LogPosition position = capture.header().position();
+        LogPosition position = capture.results().position();
         if (position.tick() == request.positionTick()) {
             sendResult(request, position, List.of());
             queuedWrites.add(new QueuedWrite(request, capture));
@@ -147,7 +147,7 @@ public final class SnapshotWriter {
     }
 
     private void startWrite(Request request, Capture capture) {
-        writingBytes += getStateBytes(request);
+        writingBytes += getStateBytes(request) + capture.results().countBytes();
         scope.<BlobRef>startOperation(
                 (onSuccess, onFailure) -> blobs.storeBlob(
                         target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
@@ -155,7 +155,7 @@ public final class SnapshotWriter {
                         onSuccess,
                         onFailure),
                 blob -> {
-                    sendResult(request, capture.header().position(), List.of(new Report.StoredBlob(blob, "")));
+                    sendResult(request, capture.results().position(), List.of(new Report.StoredBlob(blob, "")));
                     finishWrite(request, capture, Optional.empty());
                 },
                 failure -> {
@@ -168,7 +168,7 @@ public final class SnapshotWriter {
 
     /** A stored blob is remembered for as long as the coordinator may repeat its request after losing the result. */
     private void finishWrite(Request request, Capture capture, Optional<Throwable> failure) {
-        writingBytes -= getStateBytes(request);
+        writingBytes -= getStateBytes(request) + capture.results().countBytes();
         releaseCapture(request, capture, failure);
         scope.schedule(
                 failure.isPresent() ? scope.getSettings().worker().failureBackoffNanos() : RESULT_RETENTION_NANOS,

@@ -3,7 +3,7 @@ package io.tickgraph.protocol.worker.heap;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Divides the part of a worker's heap that is for signals among its runs. */
+/** Divides the part of a worker's heap that is for signals and output rows among its runs. */
 public final class HeapBudget {
     /** A run may exceed its share by half, and the collector rounds a large array up to as much as twice its size. */
     private static final int HEAP_BYTES_PER_BUDGET_BYTE = 4;

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits what executors keep on a worker's heap and cannot spill: their own objects and their unsealed output rows. The
+ * Limits what executors keep on a worker's heap and cannot spill: their own objects. The
  * runs share half of the heap. Beyond that, only a run with at most half an equal part gets more. Thread-safe.
  */
 public final class PinnedHeap {
@@ -18,7 +18,7 @@ public final class PinnedHeap {
     /** The bytes of one executor. */
     public final class Reservation {
         private final long runId;
-        private volatile long sizeBytes;
+        private long sizeBytes;
 
         private Reservation(long runId) {
             this.runId = runId;
@@ -31,20 +31,17 @@ public final class PinnedHeap {
                 int runCount = bytesByRun.size() + (bytesByRun.containsKey(runId) ? 0 : 1);
                 if (addedBytes > 0 && totalBytes + addedBytes > limitBytes && runBytes > limitBytes / runCount / 2) {
                     throw new ExecutorLostException(
-                            "The heap has no room for " + purpose + ": executors and unsealed output rows may take "
-                                    + (limitBytes >> 20) + " MiB on this worker. Add workers, or raise their heap.",
+                            "The heap has no room for " + purpose + ": executors may take " + (limitBytes >> 20)
+                                    + " MiB on this worker. Add workers, or raise their heap.",
                             ExecutorLostException.Kind.LOCAL);
                 }
                 changeSize(addedBytes);
             }
         }
 
-        /** Releases all but {@code keptBytes}. */
-        public void shrinkTo(long keptBytes) {
-            if (keptBytes < sizeBytes) {
-                synchronized (PinnedHeap.this) {
-                    changeSize(keptBytes - sizeBytes);
-                }
+        public void releaseBytes() {
+            synchronized (PinnedHeap.this) {
+                changeSize(-sizeBytes);
             }
         }
 

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Keeps the signals of one run within its share of the {@link HeapBudget}. From three quarters of the share, it evicts
- * durable records and spills batches. Above the share, {@link TaskAdmission} starts no tick. Above one and a half times the
- * share, arriving frames and records are dropped, and fetched again later. Freeing memory needs only the disk and never a
- * commit, so the run cannot deadlock.
+ * Keeps the signals and unsealed output rows of one run within its share of the {@link HeapBudget}. From three quarters of
+ * the share, it evicts durable records and spills batches or rows. Above the share, {@link TaskAdmission} starts no tick.
+ * Above one and a half times the share, arriving frames and records are dropped, and fetched again later. Freeing memory
+ * needs only the disk, and never a commit, a seal or another run, so the run cannot deadlock.
  *
  * <p>Only allocations are reported. As in a tracing collector, a scan of the holders finds what is still in use.
  */
@@ -37,7 +37,7 @@ public final class SignalHeap {
     private boolean isScanScheduled;
     private boolean isSpilling;
 
-    /** The components of a run that hold signals. */
+    /** The components of a run that hold signals or rows. */
     public interface Holders {
         /** Visits every buffer in use at least once, those that are needed soonest first. */
         void visitBuffers(Consumer<SpillableBytes> visitor);
@@ -154,12 +154,10 @@ public final class SignalHeap {
         });
         spillFiles.stream().filter(file -> !usedFiles.contains(file)).forEach(TemporaryFile::discardFile);
         spillFiles.retainAll(usedFiles);
-        long spilledBytes =
-                spilled.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
-        budget.recordSpilledBytes(runId, spilledBytes);
+        budget.recordSpilledBytes(runId, countBytes(spilled));
 
-        long bufferBytes =
-                resident.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
+        long spilledBytes = countBytes(selectBuffers(spilled, false));
+        long bufferBytes = countBytes(resident);
         // A queued frame shares the array of its outbox, so it adds memory only once that has been spilled.
         // The rest of the queues belongs to other runs.
         long batchBytes = bufferBytes + (spilledBytes == 0 ? 0 : Math.min(spilledBytes, holders.countQueuedBytes()));
@@ -171,17 +169,31 @@ public final class SignalHeap {
         }
         // If records fill the share, the disk is behind, and spilling the last batches would only delay it further.
         if (scannedBytes > spillThresholdBytes && bufferBytes > shareBytes / 4 && !isSpilling) {
-            spillBuffers(resident.reversed(), Math.min(MAX_SPILL_FILE_BYTES, bufferBytes - shareBytes / 8));
+            // Rows outlive signals, so a file with both would keep obsolete signals on the disk until the next seal.
+            boolean spillsRows = countBytes(selectBuffers(resident, true)) > bufferBytes / 2;
+            spillBuffers(
+                    selectBuffers(resident, spillsRows).reversed(),
+                    Math.min(MAX_SPILL_FILE_BYTES, bufferBytes - shareBytes / 8));
         }
         allocatedBytesSinceScan = 0;
         updateShare();
         admission.resumeTasks();
     }
 
+    private static long countBytes(List<SpillableBytes> buffers) {
+        return buffers.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
+    }
+
+    private static List<SpillableBytes> selectBuffers(List<SpillableBytes> buffers, boolean holdsRows) {
+        return buffers.stream()
+                .filter(buffer -> buffer.holdsRows() == holdsRows)
+                .toList();
+    }
+
     private void spillBuffers(List<SpillableBytes> candidates, long targetBytes) {
         var buffers = new ArrayList<SpillableBytes>();
         for (long sizeBytes = 0;
-                sizeBytes < targetBytes;
+                sizeBytes < targetBytes && buffers.size() < candidates.size();
                 sizeBytes += buffers.getLast().getSizeBytes()) {
             buffers.add(candidates.get(buffers.size()));
         }

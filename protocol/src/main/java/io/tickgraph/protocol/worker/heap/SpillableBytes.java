@@ -10,11 +10,12 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The immutable content of an outbox or a received frame, which {@link SignalHeap} may move to a file at any time. */
+/** The immutable content of an outbox, a received frame or output rows, which {@link SignalHeap} may spill at any time. */
 public final class SpillableBytes {
     private static final int CHECKSUM_BLOCK_BYTES = 4096;
 
     private final int sizeBytes;
+    private final boolean holdsRows;
 
     /** Cleared after {@link #location} is set, so a task finds one of them. */
     private volatile byte @Nullable [] array;
@@ -28,15 +29,29 @@ public final class SpillableBytes {
     record Location(TemporaryFile owner, DiskFile file, long offset, int[] blockChecksums) {}
 
     public SpillableBytes(byte[] array) {
+        this(array, false);
+    }
+
+    private SpillableBytes(byte[] array, boolean holdsRows) {
         this.array = array;
+        this.holdsRows = holdsRows;
         sizeBytes = array.length;
+    }
+
+    public static SpillableBytes wrapRows(byte[] rows) {
+        return new SpillableBytes(rows, true);
+    }
+
+    /** Returns false for signals. */
+    boolean holdsRows() {
+        return holdsRows;
     }
 
     public int getSizeBytes() {
         return sizeBytes;
     }
 
-    /** Returns whether a read has failed, after which the holder must obtain the batches again. */
+    /** Returns whether a read has failed, after which the holder must obtain the content again. */
     public boolean isUnreadable() {
         return isUnreadable;
     }
@@ -99,7 +114,8 @@ public final class SpillableBytes {
             }
         } catch (IOException exception) {
             isUnreadable = true;
-            LoggerFactory.getLogger(SpillableBytes.class).warn("Cannot read spilled signals: {}", exception.toString());
+            LoggerFactory.getLogger(SpillableBytes.class)
+                    .warn("Cannot read spilled signals or rows: {}", exception.toString());
             throw new UnreadableSpillException(exception);
         }
         return blocks;
