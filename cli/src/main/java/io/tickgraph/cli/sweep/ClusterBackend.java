@@ -40,6 +40,9 @@ final class ClusterBackend implements RunBackend {
     /** The request ids of runs that had failed, been cancelled or become suspect when this command started. */
     private final Set<String> abortedRequestIds;
 
+    /** The runs that existed then. A fork among them does not need its parent, which may have been deleted. */
+    private final Map<String, Long> earlierRunIdsByRequestId;
+
     ClusterBackend(
             ClusterClient client,
             String graphId,
@@ -56,7 +59,10 @@ final class ClusterBackend implements RunBackend {
                 ? requestedParallelism
                 : Math.clamp((long) RUNS_PER_CORE * countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
         requestIdPrefix = "sweep-" + sweepId + "-";
-        abortedRequestIds = listOwnRuns().stream()
+        List<RunStatus> earlierRuns = listOwnRuns();
+        earlierRunIdsByRequestId =
+                earlierRuns.stream().collect(Collectors.toMap(RunStatus::requestId, RunStatus::runId));
+        abortedRequestIds = earlierRuns.stream()
                 .filter(run -> run.state().isTerminal() && !run.hasSucceeded())
                 .map(RunStatus::requestId)
                 .collect(Collectors.toUnmodifiableSet());
@@ -136,18 +142,9 @@ final class ClusterBackend implements RunBackend {
 
     /** Returns the run id. */
     private long completeRun(RunTask task) throws IOException {
-        RunLabels taskLabels = labels.withSource(task.source());
-        RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
-        RunStatus submitted = forkPoint == null
-                ? client.submitRun(createRequestId(task), graphId, task.scenario(), false, taskLabels)
-                : client.forkRun(
-                        createRequestId(task),
-                        completeRun(forkPoint.parent()),
-                        forkPoint.tick(),
-                        task.scenario(),
-                        taskLabels);
+        long runId = submitRun(task);
         var reportedReason = new AtomicReference<>("");
-        RunStatus ended = client.waitUntil(submitted.runId(), status -> {
+        RunStatus ended = client.waitUntil(runId, status -> {
             if (!status.reason().equals(reportedReason.getAndSet(status.reason()))
                     && status.state() == RunState.PAUSED) {
                 messageListener.accept(RunWatcher.formatState(status));
@@ -158,6 +155,26 @@ final class ClusterBackend implements RunBackend {
             throw new IOException(RunWatcher.formatState(ended));
         }
         return ended.runId();
+    }
+
+    private long submitRun(RunTask task) throws IOException {
+        String requestId = createRequestId(task);
+        RunLabels taskLabels = labels.withSource(task.source());
+        RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
+        if (forkPoint == null) {
+            return client.submitRun(requestId, graphId, task.scenario(), false, taskLabels)
+                    .runId();
+        }
+        Long earlierRunId = earlierRunIdsByRequestId.get(requestId);
+        return earlierRunId != null
+                ? earlierRunId
+                : client.forkRun(
+                                requestId,
+                                completeRun(forkPoint.parent()),
+                                forkPoint.tick(),
+                                task.scenario(),
+                                taskLabels)
+                        .runId();
     }
 
     private String createRequestId(RunTask task) {

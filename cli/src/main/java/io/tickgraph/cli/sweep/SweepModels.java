@@ -168,7 +168,10 @@ final class SweepModels {
         try {
             JsonNode scenario =
                     ApiJson.MAPPER.readTree(sweep.groups().getFirst().parent().toJson());
-            return "new_" + scenario.at("/model/transmissions/0/to").asText();
+            return "new_"
+                    + scenario.at("/model/transmissions/0/to")
+                            .asText(scenario.at("/model/epihiper/transmissions/0/exitState")
+                                    .asText());
         } catch (JsonProcessingException exception) {
             throw new IllegalStateException("A resolved scenario is not valid JSON", exception);
         }

@@ -114,6 +114,26 @@ class SweepCommandTest {
     }
 
     @Test
+    void attachesToForkWhoseParentWasDeleted() throws Exception {
+        writeSweep("""
+                fork = { tick = 5 }
+                scenarios = [{ name = "closed", set = { "model.interventions.0" = { type = "closure", factor = 0.5 } } }]
+                """);
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            RunStatus fork = cluster.getClient().listRuns().getLast();
+            cluster.getClient().deleteRun(fork.parentRunId());
+            Files.delete(directory
+                    .resolve("remote")
+                    .resolve(readRows("remote/runs.csv").getFirst()[4])
+                    .resolve("ticks.csv"));
+
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            assertEquals(List.of(fork), cluster.getClient().listRuns());
+        }
+    }
+
+    @Test
     void runsEachSampleAndMergesTablesWithDifferentColumns() throws Exception {
         Files.writeString(
                 directory.resolve("samples.csv"),
@@ -214,6 +234,24 @@ class SweepCommandTest {
         runner.assertSuccess(COMMAND + "dates");
         // The paired differences end with the shorter run.
         assertEquals(List.of(9, 6, 11, 6, 9), countCurvePoints());
+    }
+
+    @Test
+    void reportsInfectionsOfAnEpiHiperModelAsTheMainEffect() throws Exception {
+        Files.writeString(directory.resolve("disease.json"), """
+                {"states": [{"id": "S", "infectivity": 0, "susceptibility": 1},
+                            {"id": "I", "infectivity": 1, "susceptibility": 0}],
+                 "initialState": "S", "transmissibility": 0.1, "transitions": [],
+                 "transmissions": [{"id": "a", "entryState": "S", "exitState": "I", "contactState": "I", "transmissibility": 1}]}
+                """);
+        Files.writeString(directory.resolve("sir.toml"), """
+                seed = 7
+                ticks = 3
+                model = { name = "epidemic", epihiper_file = "disease.json", seeds = [{ state = "I", count = 10 }] }
+                """);
+        writeSweep("scenarios = [{ name = 'a' }, { name = 'b', set = { 'model.seeds.0.count' = 5 } }]");
+        runner.assertSuccess(COMMAND + "epihiper");
+        assertTrue(Files.readString(directory.resolve("epihiper/report.html")).contains("Main effect: total of new_I"));
     }
 
     private List<Integer> countCurvePoints() throws IOException {

@@ -4,8 +4,10 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.graph.table.Numbers;
+import io.tickgraph.graph.table.PartitionedTable;
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
@@ -55,7 +57,11 @@ enum ColumnRole {
      * The same for a table with columns from enclosing directories, which only {@code selection} can choose. A weight or
      * layer that such a directory could supply is ambiguous.
      */
-    int findColumn(Table table, @Nullable String selection, IntPredicate isEnclosing) {
+    int findColumn(Table table, @Nullable String selection, List<Path> givenPaths) {
+        return findColumn(table, selection, column -> PartitionedTable.isEnclosingColumn(table, column, givenPaths));
+    }
+
+    private int findColumn(Table table, @Nullable String selection, IntPredicate isEnclosing) {
         if (selection != null) {
             boolean isOmitted = (this == WEIGHT || this == LAYER) && selection.equals(ImportOptions.NO_COLUMN);
             return isOmitted ? -1 : resolveColumn(table, table.getColumnNames(), selection, optionName);

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,11 +28,10 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 "%s: an edge list needs a source and a target column. %s Set --delimiter, or --skip-lines if a title precedes the table.",
                 describeFirstRow(table),
                 ColumnRole.describeColumns(table));
-        IntPredicate isEnclosing = column -> PartitionedTable.isEnclosingColumn(table, column, options.edgePaths);
-        int source = ColumnRole.SOURCE.findColumn(table, options.sourceColumn, isEnclosing);
-        int target = ColumnRole.TARGET.findColumn(table, options.targetColumn, isEnclosing);
-        int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, isEnclosing);
-        int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn, isEnclosing);
+        int source = ColumnRole.SOURCE.findColumn(table, options.sourceColumn, options.edgePaths);
+        int target = ColumnRole.TARGET.findColumn(table, options.targetColumn, options.edgePaths);
+        int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, options.edgePaths);
+        int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn, options.edgePaths);
         boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
                 ? format == ImportFormat.GRAPHALYTICS && table.getStoredColumnCount() == 3
                 : table.getStoredColumnCount() >= 3;
@@ -44,7 +42,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 .findUnusedColumns(table).stream()
                         .sorted(Comparator.comparing(column -> !table.isIndexColumn(column)))
                         .collect(Collectors.toCollection(ArrayDeque::new));
-        unused.removeIf(isEnclosing::test);
+        unused.removeIf(column -> PartitionedTable.isEnclosingColumn(table, column, options.edgePaths));
         int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
         if (unresolvedCount > 0) {
             table.checkIndexIsStored();

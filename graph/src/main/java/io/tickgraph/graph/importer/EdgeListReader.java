@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Reads the formats with one edge per row: CSV and other delimited text, Parquet, SNAP, KONECT and Graphalytics. */
 final class EdgeListReader {
@@ -48,7 +49,13 @@ final class EdgeListReader {
                 context.options().isDirected(directed || konectHeader == KonectHeader.ASYM),
                 columnsByPart.getFirst().weight() >= 0,
                 columnsByPart.getFirst().layer() >= 0);
-        TableScanner.scanRows(tables, part -> {
+        List<Table> scannedTables = IntStream.range(0, tables.size())
+                .mapToObj(part -> columnsByPart.get(part).source() == 0
+                                || columnsByPart.get(part).target() == 0
+                        ? tables.get(part)
+                        : tables.get(part).withoutIdsInFirstColumn())
+                .toList();
+        TableScanner.scanRows(scannedTables, part -> {
             Table table = tables.get(part);
             EdgeColumns columns = columnsByPart.get(part);
             boolean isBipartite = konectHeader == KonectHeader.BIP;

@@ -76,8 +76,8 @@ final class EpiHiperReader {
         durationColumn = requireColumn("duration");
         activeColumn =
                 table.getColumnNames().stream().anyMatch("active"::equalsIgnoreCase) ? requireColumn("active") : -1;
-        weightColumn = ColumnRole.WEIGHT.findColumn(table, options.weightColumn);
-        layerColumn = ColumnRole.LAYER.findColumn(table, options.layerColumn);
+        weightColumn = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, options.edgePaths);
+        layerColumn = ColumnRole.LAYER.findColumn(table, options.layerColumn, options.edgePaths);
         usesDuration = options.weightColumn == null;
     }
 

@@ -59,6 +59,11 @@ final class PeopleReader {
                 first, format == ImportFormat.SOCIOPATTERNS ? SocioPatternsReader.METADATA_COLUMNS : List.of());
         idColumn = findIdColumn(first, options);
         columnsByPart = tables.stream().map(this::mapColumns).toList();
+        for (int part = 0; part < tables.size(); part++) {
+            if (columnsByPart.get(part)[idColumn] > 0) {
+                tables.set(part, tables.get(part).withoutIdsInFirstColumn());
+            }
+        }
         List<Integer> selected = resolveColumns(options.attributeColumns, "--attributes");
         List<Integer> categorical = resolveColumns(options.categoricalColumns, "--categorical");
         int partitionColumn = findPartitionColumn();
@@ -126,7 +131,9 @@ final class PeopleReader {
         if (column < first.getStoredColumnCount()) {
             return column > 0 || !first.hasHeader() || !name.isEmpty();
         }
-        return !PartitionedTable.isEnclosingColumn(first, column, options.peoplePaths);
+        // Without --people, this is the vertex list beside a Graphalytics edge file.
+        return !options.peoplePaths.isEmpty()
+                && !PartitionedTable.isEnclosingColumn(first, column, options.peoplePaths);
     }
 
     private boolean hasStringType(int column) {

@@ -130,8 +130,8 @@ final class SocioPatternsReader {
         };
     }
 
-    private static int findIdColumn(Table table, ColumnRole role, @Nullable String selection, int defaultColumn) {
-        int column = role.findColumn(table, selection);
+    private int findIdColumn(Table table, ColumnRole role, @Nullable String selection, int defaultColumn) {
+        int column = role.findColumn(table, selection, context.options().edgePaths);
         if (column >= 0) {
             return column;
         }

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Resolves the paths that a user gives to the part files of one table. */
 public final class InputFiles {
     private static final Pattern COPY_SUFFIX = Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old)+$");
+
+    private static final String PART_SUFFIX = "\\.(\\d+)(\\.gz)?";
+    private static final Pattern NUMBERED_PART = Pattern.compile("(.+)" + PART_SUFFIX);
 
     private InputFiles() {}
 
@@ -56,6 +62,7 @@ public final class InputFiles {
                 parts.add(match);
             }
             checkNoCopies(matches);
+            checkNoGaps(matches);
         }
         return parts;
     }
@@ -93,23 +100,36 @@ public final class InputFiles {
 
     /** Returns the files {@code prefix}.0, {@code prefix}.1 and so on. */
     public static List<Path> listNumberedParts(Path prefix) throws IOException {
-        Pattern pattern = Pattern.compile(Pattern.quote(getFileName(prefix)) + "\\.(\\d+)(\\.gz)?");
+        Pattern pattern = Pattern.compile(Pattern.quote(getFileName(prefix)) + PART_SUFFIX);
         List<Path> parts =
                 listFiles(Objects.requireNonNullElse(prefix.getParent(), Path.of("")), pattern.asMatchPredicate());
-        List<BigInteger> numbers = parts.stream()
-                .map(part -> new BigInteger(pattern.matcher(getFileName(part)).replaceFirst("$1")))
-                .distinct()
-                .sorted()
-                .toList();
-        // Numbers that start higher, such as dates, may have gaps.
-        for (int index = 1; index < numbers.size() && numbers.getFirst().bitLength() <= 1; index++) {
-            BigInteger expected = numbers.get(index - 1).add(BigInteger.ONE);
-            if (!numbers.get(index).equals(expected)) {
-                throw new InvalidInputException(
-                        prefix + " has no part " + expected + ". If none is missing, give the parts as arguments.");
+        checkNoGaps(parts);
+        return parts;
+    }
+
+    private static void checkNoGaps(List<Path> files) {
+        var numbersByPrefix = new TreeMap<String, TreeSet<BigInteger>>();
+        for (Path file : files) {
+            Matcher matcher = NUMBERED_PART.matcher(file.toString());
+            if (matcher.matches()) {
+                numbersByPrefix
+                        .computeIfAbsent(matcher.group(1), _ -> new TreeSet<>())
+                        .add(new BigInteger(matcher.group(2)));
             }
         }
-        return parts;
+        numbersByPrefix.forEach((prefix, numbers) -> {
+            // Numbers that start higher, such as dates, may have gaps.
+            if (numbers.first().bitLength() > 1) {
+                return;
+            }
+            for (BigInteger number : numbers.headSet(numbers.last())) {
+                BigInteger expected = number.add(BigInteger.ONE);
+                if (!numbers.contains(expected)) {
+                    throw new InvalidInputException(
+                            prefix + " has no part " + expected + ". If none is missing, give the parts as arguments.");
+                }
+            }
+        });
     }
 
     /** Rejects the absolute {@code directory} if it is a Delta Lake table or a partition of one. */

@@ -115,6 +115,11 @@ public final class PartitionedTable implements Table {
     }
 
     @Override
+    public Table withoutIdsInFirstColumn() {
+        return addPartitionColumns(part.withoutIdsInFirstColumn());
+    }
+
+    @Override
     public Optional<TextLayout> findLayout() {
         return part.findLayout();
     }

@@ -54,6 +54,11 @@ public interface Table {
     /** Rejects a file that lacks the values of a named index of pandas. Call it before guessing which columns hold ids. */
     default void checkIndexIsStored() {}
 
+    /** Returns this table for a reader whose first column holds no id, so that nothing there refuses a leading # or %. */
+    default Table withoutIdsInFirstColumn() {
+        return this;
+    }
+
     /** Returns the layout of a delimited text file. */
     default Optional<TextLayout> findLayout() {
         return Optional.empty();

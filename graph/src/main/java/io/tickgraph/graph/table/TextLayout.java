@@ -52,6 +52,10 @@ public record TextLayout(
         int headerIndex = startsWithTextData ? -1 : HeaderDetector.findHeader(rows, hints);
         if (headerIndex >= 0) {
             Row header = rows.get(headerIndex);
+            if (Boolean.TRUE.equals(hints.hasHeader()) && !commentHeader.isEmpty() && header.mayHaveNumericIds()) {
+                throw header.createError("the row could be data below a header in a comment. If it is, omit --header;"
+                        + " otherwise remove the comment.");
+            }
             List<Row> dataRows = rows.subList(headerIndex + 1, rows.size());
             List<String> names = readColumnNames(header, dataRows, sample);
             return new TextLayout(

@@ -18,6 +18,8 @@ public final class TextTable implements Table {
         DATA,
         /** The first column holds no id, and other rows start without # or %. */
         AMBIGUOUS_IF_WELL_FORMED,
+        /** The first column holds no id, which the header does not show. */
+        AMBIGUOUS_IF_LIKE_ROW,
         /** The first column may hold text ids. */
         DATA_IF_WELL_FORMED,
         /** The first column holds text ids, so a line such as "# 1,b" is ambiguous. */
@@ -87,6 +89,13 @@ public final class TextTable implements Table {
         boolean isNumeric = layout.sampleRows().stream().allMatch(row -> row.countNumbers() == layout.columnCount());
         return delimiter == Delimiter.TAB && isNumeric
                 ? new TextTable(file, layout, Delimiter.WHITESPACE, commentRule)
+                : this;
+    }
+
+    @Override
+    public Table withoutIdsInFirstColumn() {
+        return commentRule == CommentRule.DATA_IF_WELL_FORMED || commentRule == CommentRule.TEXT_IDS
+                ? new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_LIKE_ROW)
                 : this;
     }
 
@@ -162,6 +171,8 @@ public final class TextTable implements Table {
         boolean isAmbiguous;
         if (commentRule == CommentRule.AMBIGUOUS_IF_WELL_FORMED) {
             isAmbiguous = TextSample.splitLine(line, delimiter).length == layout.columnCount();
+        } else if (commentRule == CommentRule.AMBIGUOUS_IF_LIKE_ROW) {
+            isAmbiguous = layout.mayBeRow(line);
         } else if (layout.mayBeRow(line)) {
             return false;
         } else {

@@ -113,6 +113,13 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void takesNoEdgeBelowACommentHeaderForTheHeader() throws IOException {
+        ImportOptions options = createDirectedOptions("# source,target\n5,6\n6,7\n");
+        options.hasHeader = true;
+        assertRejected(options, "line 2", "omit --header");
+    }
+
+    @Test
     void importsNoRowThatIsCommentedOut() throws IOException {
         String rows = ",source,target\n0,1,2\n# day 2\n";
         assertEquals(List.of("1>2"), importEdges(createDirectedOptions(rows)));

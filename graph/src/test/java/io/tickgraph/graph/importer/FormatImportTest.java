@@ -111,6 +111,26 @@ final class FormatImportTest extends ImportFixture {
     }
 
     @Test
+    void takesNoEpiHiperColumnFromAnEnclosingDirectory() throws IOException {
+        String unweighted = EPIHIPER.replace(",weight", ",other");
+        assertRejected(createOptions("weight=0.5/network.txt", unweighted), "directory weight=", "--weight-column");
+        assertRejected(createOptions("layer=all/network.txt", EPIHIPER), "directory layer=", "--layer-column");
+    }
+
+    @Test
+    void takesNoSocioPatternsIdFromAnEnclosingDirectory() throws IOException {
+        ImportOptions options = createOptions("source=survey/tij.dat", "20 1 2\n");
+        options.format = ImportFormat.SOCIOPATTERNS;
+        assertEquals(List.of("1>2 weight=20.0", "2>1 weight=20.0"), importEdges(options));
+    }
+
+    @Test
+    void readsGraphalyticsVerticesInAnEnclosingDirectory() throws IOException {
+        writeFile("scale=22/road.v", "1\n2\n3\n");
+        assertEquals(List.of("1", "2", "3"), importPeople(createOptions("scale=22/road.e", "1 2\n")));
+    }
+
+    @Test
     void requiresDirectionForAmbiguousSnap() throws IOException {
         ImportOptions options = createOptions("snap.txt", SNAP);
         assertRejected(options, "--directed", "--undirected");

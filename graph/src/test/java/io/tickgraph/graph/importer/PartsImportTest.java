@@ -102,6 +102,19 @@ final class PartsImportTest extends ImportFixture {
         writeFile("edges.0", "1,2\n");
         writeFile("edges.2", "3,4\n");
         assertRejected(createOptions(directory.resolve("edges")), "no part 1");
+        writeFile("parts/edges.0", "1,2\n");
+        writeFile("parts/edges.2", "3,4\n");
+        assertRejected(createOptions(directory.resolve("parts")), "no part 1");
+        assertRejected(createOptions(directory.resolve("parts/edges.*")), "no part 1");
+    }
+
+    @Test
+    void importsNoRowThatIsCommentedOutInALaterPart() throws IOException {
+        ImportOptions options =
+                createParts("date,source,target\n2020-03-01,2,3\n", "2020-03-03,4,5\n#2020-03-04,3,4\n");
+        assertRejected(options, "part-1", "line 2", "comment or data");
+        writeFile("parts/part-1", "2020-03-03,4,5\n# 4 March, no contacts, rain\n");
+        assertEquals(List.of("2>3", "4>5"), importEdges(options));
     }
 
     @Test

@@ -69,6 +69,13 @@ final class PeopleImportTest extends ImportFixture {
     }
 
     @Test
+    void importsNoPersonWhoIsCommentedOut() throws IOException {
+        ImportOptions options = createPeopleOptions("town,code\nbern,1\nbern,2\n#basel,3\n");
+        options.idColumn = "2";
+        assertRejected(options, "line 4", "comment or data");
+    }
+
+    @Test
     void requiresOptionForMixedColumn() throws IOException {
         ImportOptions options = createPeopleOptions("id,grade,name\n1,5,a\n2,K,b\n");
         assertRejected(options, "line 3", "--categorical grade");
