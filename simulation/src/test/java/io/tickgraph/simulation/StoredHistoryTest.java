@@ -122,26 +122,48 @@ class StoredHistoryTest {
         }
     }
 
-    /** Expected to fail: see journal/bug-k9-voter-lacks-history.md. */
+    /** An operator replaces each coordinator's disk as soon as the previous one votes. Each new disk fails for a minute. */
     @Test
     void coordinatorAwaitsHistoryThatOthersHoldBeforeItVotes() throws IOException {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
-            script.finishRuns();
-            script.runFor(10 * SECOND_NANOS);
-            Host host = script.cluster.coordinators.getLast();
-            host.kill();
-            for (BlobRef blob : script.getRun(1).listBlobs().histories()) {
-                host.disk.deletePath(BlobFiles.getPath(blob));
+            List<BlobRef> blobs = storeHistory(script);
+            script.cluster.workers.forEach(Host::kill);
+            for (Host host : script.cluster.coordinators) {
+                Coordinator coordinator = restartWithoutBlobs(host, blobs);
+                host.disk.isReadOnly = true;
+                if (!script.world.queue.runUntil(coordinator::hasCaughtUp, 60 * SECOND_NANOS)) {
+                    host.disk.isReadOnly = false;
+                    script.runUntil("the catch-up of " + host.name, coordinator::hasCaughtUp);
+                }
             }
-            host.start();
-            host.disk.isReadOnly = true;
-            var coordinator = (Coordinator) Objects.requireNonNull(host.process).node;
-            script.runFor(20 * SECOND_NANOS);
-            assertFalse(coordinator.hasCaughtUp());
-            script.runFor(40 * SECOND_NANOS);
 
-            expectFailure(
-                    AssertionError.class, "votes", () -> assertFalse(coordinator.hasCaughtUp(), host.name + " votes"));
+            script.cluster.coordinators.forEach(host -> host.disk.isReadOnly = false);
+            script.runFor(30 * SECOND_NANOS);
+
+            script.cluster.coordinators.forEach(host -> assertIntactCopies(script, host, blobs));
+        }
+    }
+
+    @Test
+    void coordinatorVotesWithoutAHistoryOnlyIfAQuorumReportsNoCopy() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            List<BlobRef> blobs = storeHistory(script);
+            script.cluster.workers.forEach(Host::kill);
+            for (Host host : script.cluster.coordinators) {
+                restartWithoutBlobs(host, blobs);
+            }
+            script.runFor(5 * SECOND_NANOS);
+            List<Host> followers = script.cluster.coordinators.stream()
+                    .filter(host -> !host.name.equals(script.cluster.commitLog.getLeaderName()))
+                    .toList();
+            Runnable restoreRoute = script.cluster.network.cutRoutes(
+                    List.of(new SimulatedNetwork.Route(followers.getLast().name, followers.getFirst().name)));
+            Coordinator coordinator = restartWithoutBlobs(followers.getFirst(), blobs);
+            assertFalse(script.world.queue.runUntil(coordinator::hasCaughtUp, 60 * SECOND_NANOS));
+
+            restoreRoute.run();
+
+            assertTrue(script.world.queue.runUntil(coordinator::hasCaughtUp, 60 * SECOND_NANOS));
         }
     }
 
@@ -176,10 +198,25 @@ class StoredHistoryTest {
         script.runFor(5 * SECOND_NANOS);
     }
 
-    private static List<BlobRef> destroyHistory(ScriptedRun script) throws IOException {
+    private static Coordinator restartWithoutBlobs(Host host, List<BlobRef> blobs) throws IOException {
+        host.kill();
+        for (BlobRef blob : blobs) {
+            host.disk.deletePath(BlobFiles.getPath(blob));
+        }
+        host.start();
+        return (Coordinator) Objects.requireNonNull(host.process).node;
+    }
+
+    private static List<BlobRef> storeHistory(ScriptedRun script) {
         script.finishRuns();
         script.runFor(10 * SECOND_NANOS);
         List<BlobRef> blobs = script.getRun(1).listBlobs().histories();
+        assertFalse(blobs.isEmpty());
+        return blobs;
+    }
+
+    private static List<BlobRef> destroyHistory(ScriptedRun script) throws IOException {
+        List<BlobRef> blobs = storeHistory(script);
         script.destroyBlobs(blobs);
         return blobs;
     }

@@ -98,7 +98,7 @@ public final class Coordinator implements Node, ClusterService {
         services = new RunServices(environment, engine, directory, catalog, log);
         logBlobs = new LogBlobs(services, blobs, settings.voterCount());
         references = new BlobReferences(blobs, logBlobs);
-        catchUp = new BlobCatchUp(environment, commitLog, references);
+        catchUp = new BlobCatchUp(services, commitLog, catalog, references, settings);
         scheduler = new RunScheduler(services);
         registrar = new WorkerRegistrar(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
