@@ -32,7 +32,6 @@ if [[ $(stat --file-system --format=%T "$scratch_directory") =~ ^(tmpfs|ramfs)$ 
     echo "$scratch_directory is in memory. Set TICKGRAPH_SCRATCH to a directory on each node's disk." >&2
     exit 2
 fi
-coordinator_hosts=("${hosts[@]:0:4}")
 config_directory=$(mktemp -d "$PWD/tickgraph-$SLURM_JOB_ID.XXXXXX")
 data_directory_prefix=$scratch_directory/${config_directory##*/}
 log_directory=$3/logs
@@ -52,12 +51,35 @@ start_process() {
         bash "$role" "$config_directory" "$data_directory_prefix-$role" "$host" &>"$log_directory/$role-$host.log" &
 }
 
+# The commit log needs all four coordinators. If it fails, this removes from hosts the nodes whose steps have ended.
+start_coordinators() {
+    local coordinator_hosts=("${hosts[@]:0:4}") host
+    local -A step_pids
+    tickgraph cluster init --directory "$config_directory" "${coordinator_hosts[@]/#/--coordinators=}" || exit
+    for host in "${coordinator_hosts[@]}"; do
+        start_process coordinator "$host"
+        step_pids[$host]=$!
+    done
+    tickgraph cluster bootstrap --config "$config_directory" --timeout "$START_TIMEOUT_SECONDS" && return
+    local live_hosts=()
+    for host in "${hosts[@]}"; do
+        if [[ -z ${step_pids[$host]:-} ]] || kill -0 "${step_pids[$host]}" 2>/dev/null; then
+            live_hosts+=("$host")
+        fi
+    done
+    if ((${#live_hosts[@]} == ${#hosts[@]} || ${#live_hosts[@]} < 4)); then
+        exit 1
+    fi
+    hosts=("${live_hosts[@]}")
+    return 1
+}
+
 # A run's replica count depends on the machines that have joined.
 wait_for_workers() {
     local deadline=$((SECONDS + START_TIMEOUT_SECONDS)) worker_count=0
     while ((worker_count < ${#hosts[@]} && SECONDS < deadline)); do
         sleep 1
-        worker_count=$(tickgraph status | awk '$3 == "live"' | wc -l)
+        worker_count=$(tickgraph status | awk '$3 == "live"' | wc -l) || worker_count=0
     done
     echo "$worker_count of ${#hosts[@]} workers are live." >&2
 }
@@ -73,13 +95,12 @@ stop_cluster() {
 trap stop_cluster EXIT
 
 mkdir -p "$log_directory"
-tickgraph cluster init --directory "$config_directory" "${coordinator_hosts[@]/#/--coordinators=}"
-for host in "${coordinator_hosts[@]}"; do
-    start_process coordinator "$host"
+until start_coordinators; do
+    echo "A coordinator's node has failed. Starting again on ${hosts[*]}." >&2
+    stop_cluster
 done
 for host in "${hosts[@]}"; do
     start_process worker "$host"
 done
-tickgraph cluster bootstrap --config "$config_directory" --timeout "$START_TIMEOUT_SECONDS"
 wait_for_workers
 tickgraph run "$1" --graph "$2" --output "$3"
