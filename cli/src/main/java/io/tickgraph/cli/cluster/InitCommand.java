@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,12 +38,7 @@ final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        var coordinators = new ArrayList<CoordinatorEndpoint>();
-        for (String text : Stream.concat(voters.stream(), nonVoters.stream()).toList()) {
-            int index = coordinators.size();
-            coordinators.add(
-                    CoordinatorEndpoint.parse(text, CoordinatorEndpoint.getDefaultName(index), index < voters.size()));
-        }
+        List<CoordinatorEndpoint> coordinators = ClusterInitializer.parseCoordinators(directory, voters, nonVoters);
         boolean isNew = ClusterInitializer.writeDirectory(directory, coordinators);
         coordinators.forEach(coordinator -> System.err.println(coordinator.name() + "  " + coordinator.toApiUrl()));
         System.err.printf("""

@@ -6,6 +6,8 @@ import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.config.CoordinatorEndpoint;
 import io.tickgraph.server.config.JsonFiles;
 import io.tickgraph.server.config.PortBlock;
+import io.tickgraph.server.process.DataDirectory;
+import io.tickgraph.server.process.UpgradeCheck;
 import io.tickgraph.server.raft.CommitLogBootstrap;
 import io.tickgraph.server.security.ClusterCredentials;
 import java.io.IOException;
@@ -68,6 +70,8 @@ final class LocalLauncher implements AutoCloseable {
                         "Running workers keep their options. To change them, stop the workers and repeat this command");
             }
         }
+        checkNoLogIsLost(layout);
+        checkUpgrade(layout, launchedNames);
         JsonFiles.writeRecord(layoutFile, layout);
         ClusterConfig config = runningPids.isEmpty() ? reservePorts(layout) : ClusterConfig.readFile(configFile);
         List<LocalProcess> processes = layout.listProcesses(directory);
@@ -105,6 +109,47 @@ final class LocalLauncher implements AutoCloseable {
         for (String name : requestedNames) {
             if (!allNames.contains(name)) {
                 throw new InvalidInputException("--process " + name + " is not one of " + allNames);
+            }
+        }
+    }
+
+    /** A first start may be killed between creating the commit log and recording that, and its cluster still be used. */
+    private void checkNoLogIsLost(LocalLayout layout) throws IOException {
+        if (layout.bootstrapped()) {
+            return;
+        }
+        boolean hasBlobs = false;
+        for (LocalProcess process : layout.listProcesses(directory)) {
+            if (DataDirectory.hasCommitLog(process.getDataDirectory())) {
+                return;
+            }
+            hasBlobs = hasBlobs || DataDirectory.hasBlobs(process.getDataDirectory());
+        }
+        if (hasBlobs) {
+            throw new InvalidInputException(
+                    "The cluster in " + directory + " has stored files, but no coordinator has a"
+                            + " commit log, and a new one would delete them. Put the coordinators' data directories back, or"
+                            + " choose another directory");
+        }
+    }
+
+    /** Reports the refusal of an upgrade here if it leaves no quorum, since this command does not wait for the processes. */
+    private void checkUpgrade(LocalLayout layout, List<String> launchedNames) throws IOException {
+        List<LocalProcess> coordinators = layout.listProcesses(directory).stream()
+                .filter(process -> process.role().equals(ClusterFile.ProcessEntry.COORDINATOR)
+                        && launchedNames.contains(process.name())
+                        && Files.exists(configFile))
+                .toList();
+        int refusalCount = 0;
+        for (LocalProcess coordinator : coordinators) {
+            try {
+                UpgradeCheck.checkDataDirectory(
+                        coordinator.getDataDirectory(),
+                        ClusterConfig.readFile(configFile).credentials().clusterId());
+            } catch (InvalidInputException refusal) {
+                if (2 * ++refusalCount >= coordinators.size()) {
+                    throw new InvalidInputException(coordinator.name() + ": " + refusal.getMessage());
+                }
             }
         }
     }
@@ -218,7 +263,7 @@ final class LocalLauncher implements AutoCloseable {
                         firstPort + index * CoordinatorEndpoint.PORT_COUNT,
                         true))
                 .toList();
-        var config = new ClusterConfig(credentials, coordinators);
+        var config = new ClusterConfig(credentials, coordinators, 0);
         config.writeFile(configFile);
         return config;
     }

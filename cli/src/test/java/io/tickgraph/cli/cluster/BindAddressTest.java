@@ -18,5 +18,7 @@ class BindAddressTest {
         for (String role : new String[] {"coordinator", "worker"}) {
             cli.assertFailure(2, "pass --bind", role + " --config lab --data-directory " + role);
         }
+        cli.assertFailure(
+                2, "would not reach --bind", "coordinator --config lab --data-directory coordinator --bind 192.0.2.1");
     }
 }

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.config.JsonFiles;
+import io.tickgraph.storage.BlobFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -82,6 +84,26 @@ class LocalClusterTest {
         } finally {
             copy.stopCluster();
         }
+    }
+
+    /** The files are those of a first start that was killed late, after the loss of the coordinator's directory. */
+    @Test
+    void createsNoCommitLogBesideStoredFiles() throws IOException {
+        JsonFiles.writeRecord(
+                directory.resolve(LocalLayout.FILE_NAME),
+                LocalLayout.createWithoutWorkers(SMALL).addWorkers(SMALL));
+        byte[] content = {1};
+        Path blob = directory
+                .resolve("data/worker-1/store")
+                .resolve(BlobFiles.getPath(BlobFiles.computeReference(content)));
+        Files.createDirectories(blob.resolveSibling(""));
+        Files.write(blob, content);
+
+        String refusal = assertThrows(
+                        InvalidInputException.class, () -> new LocalCluster(directory).startCluster(SMALL))
+                .toString();
+
+        assertTrue(refusal.contains("no coordinator has a commit log"), refusal);
     }
 
     @Test

@@ -9,8 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The content of {@code process-config.json}: what every coordinator and worker of a cluster needs. */
-public record ClusterConfig(ClusterCredentials credentials, List<CoordinatorEndpoint> coordinators) {
+/**
+ * The content of {@code process-config.json}: what every coordinator and worker of a cluster needs.
+ *
+ * @param revision how often {@code cluster init} has changed the file
+ */
+public record ClusterConfig(ClusterCredentials credentials, List<CoordinatorEndpoint> coordinators, int revision) {
     public static final String FILE_NAME = "process-config.json";
 
     public ClusterConfig {

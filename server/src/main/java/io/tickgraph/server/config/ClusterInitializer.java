@@ -10,9 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Writes the administration directory of a cluster of real machines. */
 public final class ClusterInitializer {
@@ -20,6 +25,44 @@ public final class ClusterInitializer {
     private static final String CA_KEY_FILE_NAME = "ca-key.json";
 
     private ClusterInitializer() {}
+
+    /**
+     * Parses the coordinators of the cluster in {@code directory}. A default name follows from the position, except that a
+     * non-voter keeps the name that its host and port already have, since it may be running.
+     */
+    public static List<CoordinatorEndpoint> parseCoordinators(
+            Path directory, List<String> voters, List<String> nonVoters) {
+        Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
+        Map<String, String> previousNamesByUrl = Files.exists(configFile)
+                ? ClusterConfig.readFile(configFile).coordinators().stream()
+                        .filter(previous -> !previous.voting())
+                        .collect(Collectors.toMap(CoordinatorEndpoint::toApiUrl, CoordinatorEndpoint::name))
+                : Map.of();
+        List<Optional<String>> keptNames = nonVoters.stream()
+                .map(text -> CoordinatorEndpoint.parse(text, CoordinatorEndpoint.getDefaultName(0), false))
+                .map(parsed -> Optional.ofNullable(previousNamesByUrl.get(parsed.toApiUrl())))
+                .toList();
+        var usedNames = new HashSet<String>();
+        keptNames.forEach(name -> name.ifPresent(usedNames::add));
+        var coordinators = new ArrayList<CoordinatorEndpoint>();
+        for (String text : voters) {
+            coordinators.add(
+                    CoordinatorEndpoint.parse(text, CoordinatorEndpoint.getDefaultName(coordinators.size()), true));
+        }
+        for (int index = 0; index < nonVoters.size(); index++) {
+            String name = keptNames.get(index).orElseGet(() -> reserveName(coordinators.size(), usedNames));
+            coordinators.add(CoordinatorEndpoint.parse(nonVoters.get(index), name, false));
+        }
+        return coordinators;
+    }
+
+    private static String reserveName(int firstIndex, Set<String> usedNames) {
+        int index = firstIndex;
+        while (!usedNames.add(CoordinatorEndpoint.getDefaultName(index))) {
+            index++;
+        }
+        return CoordinatorEndpoint.getDefaultName(index);
+    }
 
     /**
      * Creates the credentials in {@code directory} or, if it has them, changes only the coordinator list and the
@@ -34,7 +77,8 @@ public final class ClusterInitializer {
         boolean isNew = !Files.exists(configFile);
         ClusterCredentials credentials =
                 isNew ? createCredentials(directory, coordinators) : renewCredentials(directory, coordinators);
-        var config = new ClusterConfig(credentials, coordinators);
+        int revision = isNew ? 0 : ClusterConfig.readFile(configFile).revision() + 1;
+        var config = new ClusterConfig(credentials, coordinators, revision);
         config.writeFile(configFile);
         config.toClusterFile(List.of()).writeFile(directory.resolve(ClusterFile.FILE_NAME));
         Path certificateFile = directory.resolve(CA_CERTIFICATE_FILE_NAME);
@@ -64,7 +108,7 @@ public final class ClusterInitializer {
         Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
         Path keyFile = directory.resolve(CA_KEY_FILE_NAME);
         ClusterConfig previous = ClusterConfig.readFile(configFile);
-        checkChange(previous, new ClusterConfig(previous.credentials(), coordinators));
+        checkChange(previous, new ClusterConfig(previous.credentials(), coordinators, previous.revision()));
         var authority = JsonFiles.readRecord(keyFile, CertificateAuthority.class, "certificate_pem", "key_pem");
         if (authority.clusterId() != previous.credentials().clusterId()) {
             throw new InvalidInputException(keyFile + " and " + configFile + " belong to different clusters");

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,22 @@ public final class DataDirectory implements AutoCloseable {
     public static boolean isInUse(Path root) throws IOException {
         try (FileChannel lockChannel = FileChannel.open(getLockPath(root), StandardOpenOption.READ)) {
             return lockChannel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    public static boolean hasCommitLog(Path root) throws IOException {
+        return hasEntries(getCommitLogPath(root));
+    }
+
+    public static boolean hasBlobs(Path root) throws IOException {
+        return hasEntries(getStorePath(root).resolve("blobs"));
+    }
+
+    private static boolean hasEntries(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.findAny().isPresent();
         } catch (NoSuchFileException _) {
             return false;
         }
@@ -99,10 +116,18 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the directory of blobs, logs and checkpoints. */
     Path getStorePath() {
+        return getStorePath(root);
+    }
+
+    static Path getStorePath(Path root) {
         return root.resolve("store");
     }
 
     Path getCommitLogPath() {
+        return getCommitLogPath(root);
+    }
+
+    static Path getCommitLogPath(Path root) {
         return root.resolve("commit-log");
     }
 

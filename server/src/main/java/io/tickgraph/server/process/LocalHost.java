@@ -11,6 +11,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,15 +81,37 @@ public final class LocalHost {
                 throw new InvalidInputException("--bind " + requestedHost.get()
                         + " would expose the unencrypted ports of a process whose host is " + advertisedHost);
             }
+            InetAddress requestedAddress = InetAddress.getByName(requestedHost.get());
+            if (usesTls
+                    && !requestedAddress.isAnyLocalAddress()
+                    && !requestedAddress.isLoopbackAddress()
+                    && resolvesToLoopback(advertisedHost)) {
+                throw createLoopbackError(
+                        advertisedHost,
+                        "so the processes of this machine would not reach --bind " + requestedHost.get());
+            }
             return requestedHost.get();
         }
-        // Some distributions map a machine's own name to a loopback address, which other machines cannot reach.
         if (usesTls && InetAddress.getByName(advertisedHost).isLoopbackAddress()) {
-            throw new InvalidInputException("The host " + advertisedHost + " resolves to a loopback address on this"
-                    + " machine, which other machines cannot reach. Map it to the machine's address in /etc/hosts,"
-                    + " or pass --bind 0.0.0.0 to listen on all interfaces.");
+            throw createLoopbackError(advertisedHost, "which other machines cannot reach");
         }
         return advertisedHost;
+    }
+
+    /** Some distributions map a machine's own name to a loopback address. */
+    private static InvalidInputException createLoopbackError(String host, String consequence) {
+        return new InvalidInputException("The host " + host + " resolves to a loopback address on this machine, "
+                + consequence + ". Map it to the machine's address in /etc/hosts, or pass --bind 0.0.0.0 to listen"
+                + " on all interfaces.");
+    }
+
+    /** Behind address translation, a machine may be unable to resolve the name under which others reach it. */
+    private static boolean resolvesToLoopback(String host) {
+        try {
+            return InetAddress.getByName(host).isLoopbackAddress();
+        } catch (UnknownHostException _) {
+            return false;
+        }
     }
 
     private static boolean isLocal(String host) {

@@ -123,11 +123,11 @@ public final class ServerProcess {
                 options.name(),
                 bindHost,
                 options.config().mapVoterAddresses(),
+                options.config().revision(),
                 dataDirectory.getCommitLogPath(),
                 credentials,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
-        UpgradeCheck.checkCommitLog(
-                dataDirectory.getCommitLogPath(), dataDirectory.getStorePath(), credentials.clusterId());
+        UpgradeCheck.checkDataDirectory(options.dataDirectory(), credentials.clusterId());
         var commitLog =
                 addResource(new RatisCommitLog<>(raftSettings, new ClusterStateMachine(), runtime, runtime::halt));
         commitLog.setJoinCondition(() -> false);

@@ -23,18 +23,19 @@ import org.slf4j.LoggerFactory;
  * Refuses an upgrade that would lose output rows. Rows that are in no output part can be obtained only by executing their
  * ticks again, which this release cannot do for a run with a corrected rule.
  */
-final class UpgradeCheck {
+public final class UpgradeCheck {
     private UpgradeCheck() {}
 
     /** Must precede the start of the commit log, after which the earlier release cannot open it. */
-    static void checkCommitLog(Path commitLogDirectory, Path storeDirectory, long clusterId) throws IOException {
+    public static void checkDataDirectory(Path dataDirectory, long clusterId) throws IOException {
+        Path commitLogDirectory = DataDirectory.getCommitLogPath(dataDirectory);
         if (!Files.isDirectory(commitLogDirectory)) {
             return;
         }
         try (Stream<Path> memberDirectories = Files.list(commitLogDirectory)) {
             for (Path directory : memberDirectories.toList()) {
                 for (ClusterState state : readEarlierState(directory, clusterId)) {
-                    checkState(state, storeDirectory);
+                    checkState(state, DataDirectory.getStorePath(dataDirectory));
                 }
             }
         }
@@ -54,7 +55,7 @@ final class UpgradeCheck {
             throw new InvalidInputException("Cannot upgrade without losing output rows of the runs " + runIds
                     + ", which use a rule that has since been corrected and cannot be continued. Nothing was changed. "
                     + "Start the earlier release again, execute 'tickgraph cancel' and then 'tickgraph results' for each "
-                    + "of these runs, and repeat the upgrade. If the other coordinators already run this release, start "
+                    + "of these runs ('tickgraph delete' if its rows are lost already), and repeat the upgrade. If the other coordinators already run this release, start "
                     + "this one with an empty data directory instead");
         }
     }

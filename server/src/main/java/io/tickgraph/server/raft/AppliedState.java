@@ -5,6 +5,7 @@ import io.tickgraph.protocol.LogLineage;
 import io.tickgraph.protocol.LogPosition;
 import io.tickgraph.protocol.StateMachine;
 import io.tickgraph.storage.RecordCodec;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -23,6 +24,8 @@ final class AppliedState<S, C> {
 
     private static final long MAX_RETAINED_BYTES = 16 << 20;
     private static final int MAX_RETAINED_BATCHES = 4096;
+    private static final long OVERHEAD_BYTES_PER_BATCH = 64;
+    private static final Duration TRANSFER_RETENTION = Duration.ofMinutes(5);
 
     private final StateMachine<S, C> stateMachine;
     /** The latest position that this coordinator applied before its start. */
@@ -34,6 +37,9 @@ final class AppliedState<S, C> {
     private long retainedBytes;
     /** The index of the state that the first retained batch continues. */
     private long retainedAfterIndex = -1;
+
+    private long transferredBytes;
+    private Deadline transferDeadline = Deadline.after(Duration.ZERO);
 
     private volatile Version<S> version;
 
@@ -81,11 +87,35 @@ final class AppliedState<S, C> {
         });
         retainedBatches.addLast(batch);
         retainedBytes += batch.bytes().length;
-        while (retainedBytes > MAX_RETAINED_BYTES || retainedBatches.size() > MAX_RETAINED_BATCHES) {
+        while (exceedsRetention()) {
             LoggedBatch evicted = retainedBatches.removeFirst();
             retainedBytes -= evicted.bytes().length;
             retainedAfterIndex = evicted.index();
         }
+    }
+
+    /**
+     * The receiver of a state needs the batches that are committed during the transfer. Those are smaller than the state,
+     * unless commits arrive faster than its link carries them.
+     */
+    private boolean exceedsRetention() {
+        return transferDeadline.isExpired()
+                ? retainedBytes > MAX_RETAINED_BYTES || retainedBatches.size() > MAX_RETAINED_BATCHES
+                : retainedBytes + OVERHEAD_BYTES_PER_BATCH * retainedBatches.size()
+                        > 2 * MAX_RETAINED_BYTES + transferredBytes;
+    }
+
+    /** Returns the state for another coordinator, and retains more batches for {@link #TRANSFER_RETENTION}. */
+    EncodedState startTransfer() {
+        extendRetention(0);
+        EncodedState state = encodeState();
+        extendRetention(state.bytes().length);
+        return state;
+    }
+
+    private synchronized void extendRetention(long stateBytes) {
+        transferredBytes = Math.max(stateBytes, transferDeadline.isExpired() ? 0 : transferredBytes);
+        transferDeadline = Deadline.after(TRANSFER_RETENTION);
     }
 
     synchronized void restoreState(EncodedState state) {

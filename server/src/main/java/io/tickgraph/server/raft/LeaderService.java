@@ -53,9 +53,10 @@ final class LeaderService {
                 state.waitForIndexAbove(appliedIndex, Deadline.after(FETCH_TIMEOUT));
                 yield state.createUpdateAfter(appliedIndex);
             }
-            case PeerRequest.GetState _ -> new PeerReply.State(state.encodeState());
+            case PeerRequest.GetState _ -> new PeerReply.State(state.startTransfer());
             case PeerRequest.GetVoters _ -> new PeerReply.Voters(readVoterIds(leader));
-            case PeerRequest.ReplaceVoter(LogPosition _, String memberId, HostAndPort address) -> {
+            case PeerRequest.ReplaceVoter(LogPosition _, String memberId, HostAndPort address, int configRevision) -> {
+                checkNotReplaced(MemberIds.getProcessName(memberId), address, configRevision);
                 startReplacement(leader, memberId, address);
                 yield new PeerReply.Accepted();
             }
@@ -134,6 +135,16 @@ final class LeaderService {
             throw new IOException("A membership change is in progress");
         }
         return MemberIds.fromPeers(configuration.getCurrentPeers());
+    }
+
+    /** The former machine of a voter must not take the vote while its replacement restarts. */
+    private void checkNotReplaced(String name, HostAndPort address, int configRevision) throws IOException {
+        HostAndPort configuredAddress = context.settings().voterAddresses().get(name);
+        if (configRevision < context.settings().configRevision() && !address.equals(configuredAddress)) {
+            throw new IOException(
+                    name + " at " + address + " has been replaced by the one at " + configuredAddress + " in revision="
+                            + context.settings().configRevision() + " of the configuration. Stop this process");
+        }
     }
 
     /** Ratis copies the log to the new member first, then swaps the ids in one joint-consensus change. */

@@ -282,15 +282,18 @@ final class Member implements AutoCloseable {
     /** Fails this member if its latest snapshot is corrupt, instead of sending that snapshot to others. */
     LogEntryProto readSnapshotConfiguration(SnapshotInfo snapshot) throws IOException {
         try {
-            Path file = snapshot.getFiles().getFirst().getPath();
-            return SnapshotFile.readFrom(file, context.settings().credentials().clusterId())
-                    .configuration();
+            return readSnapshotFile(snapshot.getFiles().getFirst().getPath()).configuration();
         } catch (IOException exception) {
             if (!Thread.currentThread().isInterrupted() && snapshot.equals(stateMachine.getLatestSnapshot())) {
                 recordFailure(exception);
             }
             throw exception;
         }
+    }
+
+    /** Throws if {@code file} is corrupt or belongs to another cluster. */
+    SnapshotFile readSnapshotFile(Path file) throws IOException {
+        return SnapshotFile.readFrom(file, context.settings().credentials().clusterId());
     }
 
     /** Makes the term and vote durable. Ratis renames their file without syncing the directory. */

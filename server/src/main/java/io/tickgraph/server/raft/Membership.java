@@ -170,7 +170,8 @@ final class Membership {
         var request = new PeerRequest.ReplaceVoter(
                 context.appliedState().getWitness(),
                 joiningId,
-                context.settings().findOwnAddress().orElseThrow());
+                context.settings().findOwnAddress().orElseThrow(),
+                context.settings().configRevision());
         leaderClient.call(() -> request, PeerReply.Accepted.class, CALL_TIMEOUT, (_, _) -> {});
         logWaitReason("the leader has not yet made " + joiningId + " a voter");
     }

@@ -46,6 +46,7 @@ sealed interface PeerRequest {
     /** A linearizable read of the configuration, answered by {@link PeerReply.Voters}. */
     record GetVoters(LogPosition witness) implements LeaderRequest {}
 
-    /** Starts replacing the voter that has the process name of {@code memberId}. */
-    record ReplaceVoter(LogPosition witness, String memberId, HostAndPort address) implements LeaderRequest {}
+    /** Starts replacing the voter that has the process name of {@code memberId}. See {@link RaftSettings#configRevision}. */
+    record ReplaceVoter(LogPosition witness, String memberId, HostAndPort address, int configRevision)
+            implements LeaderRequest {}
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
  *
  * @param name the process name; a coordinator whose name is not a key of {@code voterAddresses} does not vote
  * @param voterAddresses the Raft endpoint of each voter, by process name
+ * @param configRevision grows with each change of {@code voterAddresses}
  * @param directory the parent of this process's member directories
  * @param snapshotIntervalEntries the number of log entries between two snapshots
  */
@@ -18,6 +19,7 @@ public record RaftSettings(
         String name,
         String bindHost,
         Map<String, HostAndPort> voterAddresses,
+        int configRevision,
         Path directory,
         ClusterCredentials credentials,
         int snapshotIntervalEntries) {

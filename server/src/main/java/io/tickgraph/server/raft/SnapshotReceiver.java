@@ -40,6 +40,11 @@ final class SnapshotReceiver {
             return reply;
         }
         syncTree(transferDirectory);
+        // Ratis computes its digest from the chunks in memory, and purges the log before the file is first read.
+        member.readSnapshotFile(transferDirectory
+                .resolve("snapshot-" + request.getSnapshotChunk().getRequestId())
+                .resolve(Path.of(request.getSnapshotChunk().getFileChunks(0).getFilename())
+                        .getFileName()));
         synchronized (snapshotDirectoryMonitor) {
             reply = division.getRaftServer().installSnapshot(createEmptySuccessor(request));
         }

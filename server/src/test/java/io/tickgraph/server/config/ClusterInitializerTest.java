@@ -58,6 +58,24 @@ class ClusterInitializerTest {
         assertTrue(after.getProcessCertificate().getSubjectAlternativeNames().contains(List.of(2, "c.example")));
     }
 
+    @Test
+    void nonVotersKeepTheirNamesAndEachChangeHasANewRevision() throws IOException {
+        assertEquals(List.of("coordinator-3", "coordinator-4"), initializeNonVoters("x", "y"));
+        assertEquals(List.of("coordinator-4", "coordinator-5"), initializeNonVoters("y", "z"));
+        assertEquals(List.of("coordinator-3", "coordinator-5", "named"), initializeNonVoters("w", "z", "named=y"));
+        assertEquals(
+                2,
+                ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME))
+                        .revision());
+    }
+
+    private List<String> initializeNonVoters(String... nonVoters) throws IOException {
+        List<CoordinatorEndpoint> coordinators =
+                ClusterInitializer.parseCoordinators(directory, List.of("a", "b"), List.of(nonVoters));
+        ClusterInitializer.writeDirectory(directory, coordinators);
+        return coordinators.stream().skip(2).map(CoordinatorEndpoint::name).toList();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "a b c,odd number",

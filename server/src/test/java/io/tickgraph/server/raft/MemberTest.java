@@ -258,12 +258,34 @@ class MemberTest {
         }
     }
 
+    /** The digest matches the corrupt bytes, as it does if a disk corrupts them after Ratis has hashed them. */
+    @Test
+    void keepsItsLogIfAReceivedSnapshotIsCorrupt() throws Exception {
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+
+            String failure = assertThrows(
+                            IOException.class, () -> sendSnapshot(member, 1, 9, content -> content[20] ^= 1))
+                    .toString();
+
+            assertTrue(failure.contains("truncated or corrupt"), failure);
+        }
+        try (Member member = Member.recover(createContext(), FOLLOWER_ID)) {
+            assertEquals(1, member.getDivision().getRaftLog().getNextIndex());
+        }
+    }
+
     private void sendSnapshot(Member member, long term, long index) throws Exception {
+        sendSnapshot(member, term, index, _ -> {});
+    }
+
+    private void sendSnapshot(Member member, long term, long index, Consumer<byte[]> changeContent) throws Exception {
         LogEntryProto configuration = member.getDivision().getRaftLog().get(0);
         Path file = directory.resolve("sent-snapshot");
         new SnapshotFile(configuration, new EncodedState(LogLineage.EMPTY, new byte[0]))
                 .writeTo(file, credentials.clusterId());
         byte[] content = Files.readAllBytes(file);
+        changeContent.accept(content);
         var request = InstallSnapshotRequestProto.newBuilder()
                 .setServerRequest(createHeader(member, "leader-" + term).setCallId(100))
                 .setLeaderTerm(term)
@@ -329,7 +351,7 @@ class MemberTest {
     }
 
     static RaftContext createContext(Path directory, ClusterCredentials credentials) {
-        var settings = new RaftSettings("A", "127.0.0.1", Map.of(), directory, credentials, 32);
+        var settings = new RaftSettings("A", "127.0.0.1", Map.of(), 0, directory, credentials, 32);
         PeerCaller caller = (_, _, _, _) -> {
             throw new IOException("This test has no peers");
         };

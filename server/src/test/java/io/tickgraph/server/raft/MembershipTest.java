@@ -2,8 +2,12 @@ package io.tickgraph.server.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.LogPosition;
+import io.tickgraph.server.config.HostAndPort;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +40,7 @@ class MembershipTest {
             String oldId = cluster.waitUntilVoting(follower);
             cluster.stop(follower);
             var request = new PeerRequest.ReplaceVoter(
-                    LogPosition.NONE, MemberIds.generateId(follower), cluster.getAddress(follower));
+                    LogPosition.NONE, MemberIds.generateId(follower), cluster.getAddress(follower), 0);
             cluster.callVoter(leader, request, PeerReply.Accepted.class);
             cluster.start(follower);
             // The commits keep the leader busy.
@@ -96,6 +100,33 @@ class MembershipTest {
             cluster.stop(leader.equals("D") ? "A" : leader);
             cluster.commitValues("D", 5);
             cluster.assertAllValuesPresent("D");
+        }
+    }
+
+    @Test
+    void replacedMachineDoesNotTakeTheVoteOfItsStoppedReplacement() throws Exception {
+        try (var cluster = new TestCluster(directory, 4)) {
+            HostAndPort formerAddress = cluster.getAddress("D");
+            cluster.assignNewAddress("D");
+            cluster.configRevision = 1;
+            cluster.start(cluster.getVoterNames());
+            assertTrue(cluster.bootstrap());
+            cluster.stop("D");
+            var request = new PeerRequest.ReplaceVoter(LogPosition.NONE, MemberIds.generateId("D"), formerAddress, 0);
+
+            // The request is repeated if the leader changes meanwhile.
+            TestCluster.waitUntil(
+                    "the leader refuses the request",
+                    () -> assertThrows(
+                                    IOException.class,
+                                    () -> cluster.callVoter(cluster.waitForLeader(), request, PeerReply.Accepted.class))
+                            .toString()
+                            .contains("has been replaced"));
+
+            // An older configuration with the current address is still accepted.
+            cluster.configRevision = 0;
+            cluster.start("D");
+            cluster.waitUntilVoting("D");
         }
     }
 

@@ -2,14 +2,31 @@ package io.tickgraph.server.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.protocol.LogPosition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StateTransferTest {
     @TempDir
     Path directory;
+
+    @Test
+    void retainsTheBatchesThatAreCommittedDuringATransfer() {
+        var leader = new AppliedState<>(new ValueListMachine(), LogPosition.NONE, () -> {}, Assertions::fail);
+        byte[] batch = AppliedState.BATCH_CODEC.encode(new AppliedState.CommandBatch(List.of()));
+        long transferredIndex = leader.startTransfer().lineage().lastIndex();
+        int batchCount = 10_000;
+        for (int index = 0; index < batchCount; index++) {
+            leader.applyBatch(new LoggedBatch(index, 1, batch));
+        }
+
+        assertEquals(
+                batchCount, leader.createUpdateAfter(transferredIndex).batches().size());
+    }
 
     @Test
     void transferThatOutlastsTheRequestTimeoutIsNotRepeated() throws Exception {

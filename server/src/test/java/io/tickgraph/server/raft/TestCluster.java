@@ -44,6 +44,7 @@ final class TestCluster implements AutoCloseable {
     final Set<String> isolatedNames = ConcurrentHashMap.newKeySet();
     final List<String> haltReasons = new CopyOnWriteArrayList<>();
     int snapshotIntervalEntries = SNAPSHOT_INTERVAL_ENTRIES;
+    int configRevision;
     final AtomicInteger stateTransferCount = new AtomicInteger();
     volatile Duration stateTransferDelay = Duration.ZERO;
     volatile Duration voteDelay = Duration.ZERO;
@@ -98,7 +99,13 @@ final class TestCluster implements AutoCloseable {
         for (String name : names) {
             Files.createDirectories(directory.resolve(name));
             var settings = new RaftSettings(
-                    name, "127.0.0.1", addresses, getDirectory(name), credentials, snapshotIntervalEntries);
+                    name,
+                    "127.0.0.1",
+                    addresses,
+                    configRevision,
+                    getDirectory(name),
+                    credentials,
+                    snapshotIntervalEntries);
             logs.put(
                     name,
                     new RatisCommitLog<>(
