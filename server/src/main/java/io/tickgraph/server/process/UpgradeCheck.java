@@ -1,7 +1,6 @@
 package io.tickgraph.server.process;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.jar.ModelClassLoader;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
@@ -10,7 +9,6 @@ import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.server.raft.StoredState;
-import io.tickgraph.storage.BlobFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,28 +33,29 @@ public final class UpgradeCheck {
         try (Stream<Path> memberDirectories = Files.list(commitLogDirectory)) {
             for (Path directory : memberDirectories.toList()) {
                 for (ClusterState state : readEarlierState(directory, clusterId)) {
-                    checkState(state, DataDirectory.getStorePath(dataDirectory));
+                    checkState(state);
                 }
             }
         }
     }
 
-    static void checkState(ClusterState state, Path storeDirectory) throws IOException {
+    static void checkState(ClusterState state) {
         var runIds = new ArrayList<Long>();
         for (RunRecord run : state.runs()) {
             if (!run.isInternal()
                     && run.lifecycle().recomputesOutputs()
                     && run.getOutputTick() < run.getCommittedTick()
-                    && usesCorrectedRule(state, run, storeDirectory)) {
+                    && usesCorrectedRule(state, run)) {
                 runIds.add(run.id());
             }
         }
         if (!runIds.isEmpty()) {
             throw new InvalidInputException("Cannot upgrade without losing output rows of the runs " + runIds
-                    + ", which use a rule that has since been corrected and cannot be continued. Nothing was changed. "
+                    + ", which use a rule that has since been corrected, or a model jar. Nothing was changed. "
                     + "Start the earlier release again, execute 'tickgraph cancel' and then 'tickgraph results' for each "
-                    + "of these runs ('tickgraph delete' if its rows are lost already), and repeat the upgrade. If the other coordinators already run this release, start "
-                    + "this one with an empty data directory instead");
+                    + "of these runs, and repeat the upgrade. For a jar's run, which may be able to continue, 'tickgraph "
+                    + "pause' can replace 'cancel'. Delete a run whose rows are lost already. If the other coordinators "
+                    + "already run this release, start this one with an empty data directory instead");
         }
     }
 
@@ -78,12 +77,11 @@ public final class UpgradeCheck {
     }
 
     /** Considers the scenarios of the ticks whose rows are in no output part. */
-    private static boolean usesCorrectedRule(ClusterState state, RunRecord run, Path storeDirectory)
-            throws IOException {
+    private static boolean usesCorrectedRule(ClusterState state, RunRecord run) {
         GraphManifest graph = GraphManifest.parseJson(
                 state.findGraph(run.getSpec().graphId()).orElseThrow().manifestJson());
         for (RunSpec spec : run.getSpec().getSpecAt(run.getCommittedTick()).listLineage()) {
-            if (usesCorrectedRule(spec, graph, storeDirectory)) {
+            if (usesCorrectedRule(spec, graph)) {
                 return true;
             }
             if (spec.getForkTick() <= run.getOutputTick()) {
@@ -93,20 +91,17 @@ public final class UpgradeCheck {
         return false;
     }
 
-    /** Executes no code of a jar. If this coordinator has no copy of the jar, the one that has it decides. */
-    private static boolean usesCorrectedRule(RunSpec spec, GraphManifest graph, Path storeDirectory)
-            throws IOException {
-        Scenario scenario = Scenario.parseJson(spec.resolveScenarioJson());
+    /**
+     * Assumes a corrected rule in every jar. Few coordinators hold it, and only its execution shows whether this release
+     * accepts it and reproduces its ticks.
+     */
+    private static boolean usesCorrectedRule(RunSpec spec, GraphManifest graph) {
         if (spec.modelJar().isPresent()) {
-            Path jar = storeDirectory.resolve(BlobFiles.getPath(spec.modelJar().get()));
-            return ModelLoader.hasUnrewrittenJar(scenario)
-                    && Files.exists(jar)
-                    && new ModelClassLoader(Files.readAllBytes(jar))
-                            .findCorrectedCall()
-                            .isPresent();
+            return true;
         }
         try {
-            ModelLoader.loadModel(scenario, graph, new byte[0]).checkExecutable();
+            ModelLoader.loadModel(Scenario.parseJson(spec.resolveScenarioJson()), graph, new byte[0])
+                    .checkExecutable();
             return false;
         } catch (InvalidInputException _) {
             return true;

@@ -19,12 +19,15 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.RunSpecs;
+import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeCheckTest {
     /** Release 0.2.0 counted other people as {@code detected} if an isolation had {@code where}. */
@@ -45,27 +48,43 @@ class UpgradeCheckTest {
     @Test
     void refusesRunWithCorrectedRuleUntilItsRowsAreSealed() throws IOException {
         commitTickWithRows(CORRECTED_SETTING);
-        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state, directory));
+        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state));
         assertTrue(error.toString().contains("output rows of the runs [1]"), error::toString);
 
         applyChange(new RunChange.SealOutputs(0, 0, List.of()));
-        assertDoesNotThrow(() -> UpgradeCheck.checkState(state, directory));
+        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
     }
 
     @Test
     void acceptsUnsealedRowsOfRunThatCanContinue() throws IOException {
         commitTickWithRows("");
-        assertDoesNotThrow(() -> UpgradeCheck.checkState(state, directory));
+        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void refusesUnsealedRowsOfAJarWithoutReadingIt(int formatVersion) throws IOException {
+        String sha256 = "0".repeat(64);
+        commitTickWithRows("""
+                {"format_version":%d,"seed":1,"ticks":10,"model":{"name":"decay","jar_sha256":"%s"}}""".formatted(formatVersion, sha256), Optional.of(new BlobRef(sha256, 1)));
+        assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state));
+
+        applyChange(new RunChange.SealOutputs(0, 0, List.of()));
+        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
     }
 
     private void commitTickWithRows(String isolationSetting) throws IOException {
+        commitTickWithRows(SCENARIO.replace("%s", isolationSetting), Optional.empty());
+    }
+
+    private void commitTickWithRows(String scenarioJson, Optional<BlobRef> modelJar) throws IOException {
         Path graphDirectory = directory.resolve("graph");
         new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 1000, 1, 1)).writeGraph(graphDirectory);
         GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(graphDirectory));
         var spec = new RunSpec(
                 graph.id(),
-                SCENARIO.replace("%s", isolationSetting),
-                Optional.empty(),
+                scenarioJson,
+                modelJar,
                 new byte[0],
                 10,
                 List.of(),
