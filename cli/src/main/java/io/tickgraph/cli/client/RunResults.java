@@ -326,7 +326,8 @@ public final class RunResults {
         try (var idFiles = new DownloadDirectory(client, directory, listener);
                 var ids = new DownloadedIds()) {
             IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, idFiles) : IdDictionary.EMPTY;
-            try (var tables = new OutputTables(directory, lineage, selection, dictionary, graph.vertexCount())) {
+            try (var tables =
+                    new OutputTables(directory, schemasByFirstTick, selection, dictionary, graph.vertexCount())) {
                 var download = new OutputDownload(client, runId, tables, this::getSchemaAt, directory, listener);
                 OutputDownload.Precondition hasSpace = (parts, lastTick) -> new SizeEstimate(
                                 client, schemasByFirstTick, createSelection(lastTick), dictionary, graph.vertexCount())
@@ -340,7 +341,8 @@ public final class RunResults {
                                 ? download.appendOutputs(target.lastTick(), hasSpace, waitListener)
                                 : target.lastTick();
                         if (target.isFinal()) {
-                            return new WrittenTables(tables.commitFiles(lastOutputTick), lastOutputTick);
+                            return new WrittenTables(
+                                    tables.commitFiles(lastOutputTick, endsRun(lastOutputTick)), lastOutputTick);
                         }
                     } catch (ClusterUnavailableException exception) {
                         if (target.isFinal()) {
@@ -350,6 +352,14 @@ public final class RunResults {
                 }
             }
         }
+    }
+
+    private boolean endsRun(int tick) throws IOException {
+        if (tick == scenariosByFirstTick.lastEntry().getValue().getFinalTick()) {
+            return true;
+        }
+        RunStatus status = client.getRun(runId);
+        return status.state().isTerminal() && tick >= status.committedTick();
     }
 
     private Set<String> listFileNames() {

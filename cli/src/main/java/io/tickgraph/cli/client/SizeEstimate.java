@@ -106,7 +106,7 @@ public record SizeEstimate(
         }
         try (var tables = new OutputTables(
                 directory,
-                List.copyOf(schemasByFirstTick.values()),
+                schemasByFirstTick,
                 new ResultSelection(selection.tableName(), selection.formats(), firstTick, lastTick),
                 ids,
                 vertexCount)) {

@@ -21,9 +21,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,8 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 .map(point -> loadModel(point.parent().scenario()))
                 .orElse(model);
         var execution = new LocalExecution(initialModel, model, task.getForkTick(), scenario.getFinalTick());
+        var modelsByFirstTick = new TreeMap<>(Map.of(0, initialModel));
+        modelsByFirstTick.put(task.getForkTick() + 1, model);
         boolean isJar = scenario.getModelJarSha256().isPresent();
         var hashes = new ResultHashes(execution);
         var details = RunDetails.describeLocalRun(
@@ -121,7 +124,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(),
-                        List.of(initialModel, model),
+                        modelsByFirstTick,
                         ResultSelection.selectAll(scenario.getOutputFormats()),
                         graph.getIdDictionary(),
                         graph.getManifest().vertexCount())) {

@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -297,7 +298,8 @@ class ClusterClientTest {
         ResultSchema schema = ModelLoader.loadModel(Scenario.parseToml(EPIDEMIC_TOML), manifest, new byte[0]);
         var selection = new ResultSelection("transitions", List.of(OutputFormat.CSV), 0, lastSelectedTick);
         try (var client = new ClusterClient(createClusterFile(url));
-                var tables = new OutputTables(directory, List.of(schema), selection, IdDictionary.EMPTY, 12)) {
+                var tables = new OutputTables(
+                        directory, new TreeMap<>(Map.of(0, schema)), selection, IdDictionary.EMPTY, 12)) {
             int lastTick = new OutputDownload(client, 7, tables, _ -> schema, directory, TransferListener.NONE)
                     .appendOutputs(12, (_, _) -> {}, _ -> {});
             assertTrue(lastTick >= lastSelectedTick, "lastTick=" + lastTick);

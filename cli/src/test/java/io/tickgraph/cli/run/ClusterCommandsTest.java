@@ -257,6 +257,32 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void writesPartialPeriodOnlyAtTheEndOfARunAndCountsItsRecordedTicks() throws Exception {
+        String run = cli.assertSuccess("fork " + completedRun + " --tick 26 --set ticks=100000000 --set"
+                + " model.outputs.counts.1={name='sums',counters='new_R',period=99999999}" + CLUSTER);
+        Path table = directory.resolve("partial/sums.csv");
+        try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
+            long runId = Long.parseLong(run);
+            client.waitUntil(runId, status -> status.committedTick() > 40);
+            client.setPaused(runId, true);
+            while (client.getOutputs(runId).outputTick() <= 40) {
+                Thread.sleep(50);
+            }
+            cli.assertSuccess("results " + run + " --table sums --output partial" + CLUSTER);
+            assertEquals(List.of("tick,new_R,tick_count"), Files.readAllLines(table));
+            cli.assertSuccess("verify partial --graph graph");
+
+            cli.assertSuccess("cancel " + run + CLUSTER);
+            cli.assertSuccess("results " + run + " --table sums --output partial" + CLUSTER);
+            int lastTick = client.getRun(runId).committedTick();
+            String row = Files.readAllLines(table).getLast();
+            assertTrue(row.matches(lastTick + ",[1-9][0-9]*," + (lastTick - 26)), row);
+            cli.assertSuccess("verify partial --graph graph");
+            client.deleteRun(runId);
+        }
+    }
+
+    @Test
     void labelsRunAndLogsWhoChangedIt() throws Exception {
         String command = "fork " + completedRun + " --tick 40 --set ticks=100000000 --name forecast --priority ";
         cli.assertFailure(2, "low, normal or high", command + "urgent" + CLUSTER);

@@ -26,7 +26,10 @@ public record LayoutHints(
                 2,
                 "Set --header if every part has a header, or --no-header if only those with recognized names have one.",
                 "Set --delimiter."),
-        PEOPLE(1, "Name the id column in a header, and set --id-column to that name.", "Add a header.");
+        PEOPLE(
+                1,
+                "Give every file of people a header, and set --id-column to the name of its id column.",
+                "Add a header.");
 
         final int idCount;
         final String headerAdvice;

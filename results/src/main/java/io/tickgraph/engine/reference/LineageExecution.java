@@ -4,6 +4,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.graph.Graph;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -57,6 +58,10 @@ public final class LineageExecution implements AutoCloseable {
     /** Returns the models of the ancestors, then the run's own. */
     public List<ModelDefinition> listModels() {
         return List.copyOf(modelsByFirstTick.values());
+    }
+
+    NavigableMap<Integer, ModelDefinition> getModelsByFirstTick() {
+        return Collections.unmodifiableNavigableMap(modelsByFirstTick);
     }
 
     Provenance getProvenance() {

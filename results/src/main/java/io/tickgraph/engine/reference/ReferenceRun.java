@@ -102,7 +102,7 @@ public final class ReferenceRun implements AutoCloseable {
         for (ResultLayout.Tables selected : layout.tables()) {
             var tables = new OutputTables(
                     stagingDirectory,
-                    execution.listModels(),
+                    execution.getModelsByFirstTick(),
                     selected.selection(),
                     graph.getIdDictionary(),
                     graph.getManifest().vertexCount());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 final class CounterResultTable implements ResultTable {
     private final CounterTable table;
     private final int lastSelectedTick;
+    private final IntPredicate isRecordedTick;
     private final int keyLength;
     private final int counterCount;
     private final int rowLength;
@@ -31,8 +33,9 @@ final class CounterResultTable implements ResultTable {
     private int nextTick;
     private int lastWrittenTick = -1;
 
-    /** Rows after {@code lastSelectedTick} may be omitted. */
-    CounterResultTable(CounterTable table, int lastSelectedTick) {
+    /** Rows after {@code lastSelectedTick} may be omitted. A fork's shared ticks are recorded only if they had the table. */
+    CounterResultTable(CounterTable table, int lastSelectedTick, IntPredicate isRecordedTick) {
+        this.isRecordedTick = isRecordedTick;
         this.table = table;
         this.lastSelectedTick = lastSelectedTick;
         keyLength = table.groupBy().size();
@@ -76,6 +79,15 @@ final class CounterResultTable implements ResultTable {
     }
 
     @Override
+    public int findLastCompleteTick(int lastTick) {
+        int tick = lastTick;
+        while (tick >= 0 && !table.period().endsIn(tick)) {
+            tick--;
+        }
+        return tick;
+    }
+
+    @Override
     public void appendTick(int tick, RowList deltas, RowSink sink) throws IOException {
         writePeriodsBefore(tick, sink);
         var newKeys = new ArrayList<long[]>();
@@ -102,7 +114,7 @@ final class CounterResultTable implements ResultTable {
     public void finishTable(int lastTick, RowSink sink) throws IOException {
         if (lastTick > lastSelectedTick) {
             writePeriodsBefore(lastSelectedTick + 1, sink);
-        } else {
+        } else if (lastTick >= nextTick) {
             writePeriodsBefore(lastTick, sink);
             writeRows(lastTick, sink);
         }
@@ -134,10 +146,15 @@ final class CounterResultTable implements ResultTable {
 
     private void writeRows(int tick, RowSink sink) throws IOException {
         boolean hasTickCount = table.period().tickCount() > 1;
+        long tickCount = hasTickCount
+                ? IntStream.rangeClosed(lastWrittenTick + 1, tick)
+                        .filter(isRecordedTick)
+                        .count()
+                : 1;
         for (long[] row : sortedRows) {
             row[0] = tick;
             if (hasTickCount) {
-                row[rowLength - 1] = (long) tick - lastWrittenTick;
+                row[rowLength - 1] = tickCount;
             }
             sink.acceptRow(row);
             for (int column : summedColumns) {

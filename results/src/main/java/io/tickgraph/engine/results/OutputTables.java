@@ -16,11 +16,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOConsumer;
 
@@ -45,21 +48,27 @@ public final class OutputTables implements AutoCloseable {
 
     private record PendingTick(int tick, long encodedBytes, CompletableFuture<Map<String, RowList>> rowsByName) {}
 
-    /** @param lineage the schemas of a fork's ancestors, then the run's own */
+    /** @param schemasByFirstTick the schemas of a fork's ancestors, then the run's own */
     public OutputTables(
             Path outputDirectory,
-            List<? extends ResultSchema> lineage,
+            NavigableMap<Integer, ? extends ResultSchema> schemasByFirstTick,
             ResultSelection selection,
             IdDictionary ids,
             long vertexCount)
             throws IOException {
         this.selection = selection;
         this.ids = ids;
+        List<ResultSchema> lineage = List.copyOf(schemasByFirstTick.values());
         ResultSchema schema = lineage.getLast();
         var tablesByName = new HashMap<String, ResultTable>();
         schema.rowTables().forEach(table -> tablesByName.put(table.name(), new RowResultTable(table, ids)));
         schema.counterTables()
-                .forEach(table -> tablesByName.put(table.name(), new CounterResultTable(table, selection.lastTick())));
+                .forEach(table -> tablesByName.put(
+                        table.name(),
+                        new CounterResultTable(
+                                table,
+                                selection.lastTick(),
+                                tick -> hasCounterTable(schemasByFirstTick, tick, table.name()))));
         findTransitions(lineage)
                 .ifPresent(lists ->
                         tablesByName.putIfAbsent(ReproductionTable.NAME, new ReproductionTable(lists, vertexCount)));
@@ -140,6 +149,11 @@ public final class OutputTables implements AutoCloseable {
 
     /** Completes the files of a run whose output ends in {@code lastTick}, and returns them by name. Call it once. */
     public Map<String, WrittenFile> commitFiles(int lastTick) throws IOException {
+        return commitFiles(lastTick, true);
+    }
+
+    /** Unless {@code endsRun}, later ticks will complete the period of {@code lastTick}, so it has no rows yet. */
+    public Map<String, WrittenFile> commitFiles(int lastTick, boolean endsRun) throws IOException {
         if (lastTick < lastAppendedTick) {
             throw new IllegalArgumentException(
                     "lastTick=" + lastTick + " precedes the appended tick=" + lastAppendedTick);
@@ -147,14 +161,16 @@ public final class OutputTables implements AutoCloseable {
         while (!pendingTicks.isEmpty()) {
             writeOldestTick();
         }
+        ToIntFunction<ResultTable> findEndTick =
+                table -> endsRun || lastTick > selection.lastTick() ? lastTick : table.findLastCompleteTick(lastTick);
         for (OpenTable open : tables) {
             ResultTasks.awaitResult(open.lastAppend);
-            open.table.finishTable(lastTick, open);
+            open.table.finishTable(findEndTick.applyAsInt(open.table), open);
             open.writer.endRows();
         }
         var files = new HashMap<String, WrittenFile>();
         for (OpenTable open : tables) {
-            int lastSourceTick = open.table.findLastSourceTick(selection, lastTick);
+            int lastSourceTick = open.table.findLastSourceTick(selection, findEndTick.applyAsInt(open.table));
             open.writer.commitFiles().forEach((name, file) -> files.put(name, file.withLastSourceTick(lastSourceTick)));
         }
         return files;
@@ -166,6 +182,12 @@ public final class OutputTables implements AutoCloseable {
         pendingTicks.forEach(pending -> ResultTasks.awaitEnd(pending.rowsByName()));
         tables.forEach(open -> ResultTasks.awaitEnd(open.lastAppend));
         IOConsumer.forAll(open -> open.writer.close(), tables);
+    }
+
+    private static boolean hasCounterTable(
+            NavigableMap<Integer, ? extends ResultSchema> schemasByFirstTick, int tick, String name) {
+        return Objects.requireNonNull(schemasByFirstTick.floorEntry(tick)).getValue().counterTables().stream()
+                .anyMatch(table -> table.name().equals(name));
     }
 
     /** Rt can be derived only if every ancestor recorded the transition list. */

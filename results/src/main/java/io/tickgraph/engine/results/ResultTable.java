@@ -26,6 +26,11 @@ interface ResultTable {
     /** Returns the earliest end of a run that gives the same rows of {@code selection} as an end in {@code lastTick}. */
     int findLastSourceTick(ResultSelection selection, int lastTick);
 
+    /** Returns the last tick up to {@code lastTick} in which the end of the run adds no row. */
+    default int findLastCompleteTick(int lastTick) {
+        return lastTick;
+    }
+
     /** Ticks ascend. Those without output may be skipped. */
     void appendTick(int tick, RowList rows, RowSink sink) throws IOException;
 

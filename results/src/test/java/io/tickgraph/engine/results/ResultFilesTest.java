@@ -25,6 +25,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -86,7 +87,8 @@ class ResultFilesTest {
                 int lastTick)
                 throws IOException {
             var schema = new StoredSchema(List.of(), List.of(), rowTables, counterTables, null);
-            try (var tables = new OutputTables(directory, List.of(schema), selection, IdDictionary.EMPTY, 10_000)) {
+            try (var tables = new OutputTables(
+                    directory, new TreeMap<>(Map.of(0, schema)), selection, IdDictionary.EMPTY, 10_000)) {
                 for (int tick : callsByTick.headMap(lastTick, true).keySet()) {
                     tables.appendTick(tick, sink -> getCalls(tick).forEach(call -> call.accept(sink)));
                 }

@@ -26,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,7 +84,8 @@ class ShardedResultFilesTest {
             files.add(writePart(part));
         }
         var selection = ResultSelection.selectAll(SCENARIO.getOutputFormats());
-        try (var tables = new OutputTables(actual, List.of(model), selection, IdDictionary.EMPTY, 10_000);
+        try (var tables = new OutputTables(
+                        actual, new TreeMap<>(Map.of(0, model)), selection, IdDictionary.EMPTY, 10_000);
                 var content = new OutputParts(files)) {
             for (int tick : content.listTicks()) {
                 tables.appendEncodedTick(tick, model, content.readOutputs(tick));
