@@ -17,6 +17,4 @@ repair now extends its parts over its ticks without rows, so that it leaves no g
 **Test:** `OutputCoverageTest`, `StoredDataRoutesTest.withholdsOutputsWithAGap`, and a new invariant of the simulation.
 
 **Cost:** a gap without rows that an earlier release's repair left is recomputed once, or reported if the run cannot be
-recomputed. A gap that an earlier release left after the last part is not detected if the run has no later snapshot, as after a
-cancellation. That is open, and no further fix was attempted: `OutputCoverageTest.findsGapAfterLastPartWithoutASnapshot` is expected
-to fail.
+recomputed. A gap after the last part of a run without a later snapshot needed [a second fix](bug-gap-after-last-output-part.md).

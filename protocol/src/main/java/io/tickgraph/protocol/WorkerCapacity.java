@@ -11,6 +11,7 @@ import java.util.List;
  * @param processLimitBytes the limit for the sum of the runs' {@link RunUsage#processBytes}; 0 from the kernel's kill
  *     of the only run's process beside other runs of the machine until that run is pre-empted
  * @param runs the runs of which this worker holds files or executors
+ * @param hasDiskFault whether its disk fails for another cause than lack of space
  */
 public record WorkerCapacity(
         int coreCount,
@@ -21,7 +22,30 @@ public record WorkerCapacity(
         long freeDiskBytes,
         long checkpointBytesPerSecond,
         long checkpointBytesWritten,
-        List<RunUsage> runs) {
+        List<RunUsage> runs,
+        boolean hasDiskFault) {
+    public WorkerCapacity(
+            int coreCount,
+            long machineMemoryBytes,
+            long memoryLimitBytes,
+            long heapBytes,
+            long processLimitBytes,
+            long freeDiskBytes,
+            long checkpointBytesPerSecond,
+            long checkpointBytesWritten,
+            List<RunUsage> runs) {
+        this(
+                coreCount,
+                machineMemoryBytes,
+                memoryLimitBytes,
+                heapBytes,
+                processLimitBytes,
+                freeDiskBytes,
+                checkpointBytesPerSecond,
+                checkpointBytesWritten,
+                runs,
+                false);
+    }
 
     /**
      * What one run has of the worker.

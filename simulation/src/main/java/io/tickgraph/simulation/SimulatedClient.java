@@ -38,12 +38,14 @@ final class SimulatedClient {
     private final int forkTick;
     private final int exportTick;
     private final int uploadMachineCount;
+    private final int uploadWorkerCount;
 
     /** Whether the fork and the export are requested only once the run's history has left the commit log. */
     private final boolean waitsForStoredHistory;
 
     private long checkedSequence = -1;
     private boolean isFinished;
+    private boolean hasJoinedWorkerFailedToWrite;
 
     /** A negative tick omits the fork or the export. */
     SimulatedClient(SimulatedCluster cluster, int forkTick, int exportTick) {
@@ -53,11 +55,15 @@ final class SimulatedClient {
         world = cluster.world;
         workload = cluster.workload;
         uploadMachineCount = countWorkerMachines();
+        uploadWorkerCount = cluster.workers.size();
         waitsForStoredHistory = Math.max(forkTick, exportTick) % 4 == 1;
     }
 
     void start() {
         world.queue.schedule(400 * MILLISECOND_NANOS, () -> {
+            hasJoinedWorkerFailedToWrite |= cluster.workers.stream()
+                    .skip(uploadWorkerCount)
+                    .anyMatch(host -> host.disk.isFull || host.disk.syncFailureProbability > 0);
             cluster.callCoordinator(
                     service -> service.readState(state -> state.ifPresent(current -> takeNextStep(service, current))));
             start();
@@ -131,7 +137,7 @@ final class SimulatedClient {
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
             service.proposeCommand(new Command.SetPaused(run.id(), pausesRun), _ -> {});
-        } else if (exceedsToleratedLosses()
+        } else if (exceedsToleratedLosses(run)
                 && isGraphLost()
                 && state.runs().stream()
                         .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
@@ -163,11 +169,12 @@ final class SimulatedClient {
 
     /**
      * Two losses may destroy the graph only if it was uploaded to one worker machine, and only if one of them is a
-     * coordinator's. A machine that joins later may not have been able to take a copy yet.
+     * coordinator's. Once the run uses a machine that has joined, that one must have a copy, unless its disk has refused writes.
      */
-    private boolean exceedsToleratedLosses() {
+    private boolean exceedsToleratedLosses(RunRecord run) {
         return diskLosses.size() > 2
                 || (uploadMachineCount == 1
+                        && (run.submission().replicaCount() == 1 || hasJoinedWorkerFailedToWrite)
                         && diskLosses.stream().anyMatch(cluster.workers::contains)
                         && diskLosses.stream().anyMatch(cluster.coordinators::contains));
     }

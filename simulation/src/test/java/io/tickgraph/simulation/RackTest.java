@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobFiles;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,21 @@ class RackTest {
             addRack(script.cluster, "b", 1);
             script.cluster.workers.getLast().start();
             script.runUntil("the copies", () -> holdsGraph(script.cluster, script.cluster.workers.getLast()));
+        }
+    }
+
+    @Test
+    void keepsOnlyCopyInAnotherRackUnderDiskPressure() throws IOException {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
+            script.finishRuns();
+            addRack(script.cluster, "b", 1);
+            Host other = script.cluster.workers.getLast();
+            other.start();
+            script.runUntil("the copies", () -> holdsGraph(script.cluster, other));
+            other.disk.capacityBytes = 32 << 20;
+            script.runFor(60 * SECOND_NANOS);
+            other.disk.syncDirectory("blobs"); // A deletion is not synced.
+            assertTrue(holdsGraph(script.cluster, other));
         }
     }
 

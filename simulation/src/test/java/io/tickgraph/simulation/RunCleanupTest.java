@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Ownership;
 import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunState;
@@ -79,6 +80,28 @@ class RunCleanupTest {
             assertStoredOnAllWorkers(script, blobs);
             script.cluster.commitLog.applyDirectly(new Command.SetPaused(2, false));
             assertEquals(blobs, awaitSnapshotBlobs(script, 2));
+        }
+    }
+
+    @Test
+    void keepsUncommittedSnapshotOnAWorkerThatOnlyOtherCoordinatorsReach() {
+        try (var script = new ScriptedRun(1, SNAPSHOT_VARIANT, 3)) {
+            script.finishRuns();
+            List<BlobRef> blobs = awaitSnapshotBlobs(script, 1);
+            script.cluster.commitLog.applyDirectly(
+                    new Command.SubmitRun("repetition", 0, script.cluster.workload.spec, 3, Optional.empty()));
+            pauseBeforeSnapshotCommit(script, 2);
+            Ownership ownership = script.getRun(2).ownership();
+            String ownerName = ownership.coordinator().orElseThrow().name();
+            String workerName = script.cluster.workers.getFirst().name;
+            script.cluster.network.cutRoutes(List.of(
+                    new SimulatedNetwork.Route(ownerName, workerName),
+                    new SimulatedNetwork.Route(workerName, ownerName)));
+
+            script.deleteRun();
+            script.runFor(120 * SECOND_NANOS);
+            assertEquals(ownership.epoch(), script.getRun(2).ownership().epoch());
+            assertStoredOnAllWorkers(script, blobs);
         }
     }
 

@@ -84,6 +84,9 @@ final class OutputDownload {
                         precondition.checkParts(parts, lastOutputTick);
                     }
                     appendParts(parts, lastOutputTick);
+                    if (!reason.isEmpty()) {
+                        waitListener.accept(reason);
+                    }
                     return lastOutputTick;
                 } catch (MissingBlobException exception) {
                     reason = String.valueOf(exception.getMessage());

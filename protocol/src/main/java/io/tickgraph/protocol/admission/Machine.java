@@ -27,7 +27,8 @@ record Machine(
         long freeDiskBytes,
         Map<Long, Long> diskBytesByRun,
         Map<Long, Long> memoryBytesByRun,
-        Set<Long> killedRunIds) {
+        Set<Long> killedRunIds,
+        boolean hasWorkingDisk) {
     /** A few runs fill each other's barrier waits; more only delay the first results. */
     private static final int MIN_SLOT_COUNT = 4;
 
@@ -82,7 +83,8 @@ record Machine(
                         .flatMap(capacity -> capacity.runs().stream())
                         .filter(usage -> usage.processBytes() > 0)
                         .map(WorkerCapacity.RunUsage::runId)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                capacities.stream().anyMatch(capacity -> !capacity.hasDiskFault()));
     }
 
     private static Map<Long, Long> sumByRun(

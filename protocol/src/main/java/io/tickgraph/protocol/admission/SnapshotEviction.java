@@ -31,12 +31,18 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
     /**
      * The caller must propose the result, because the timers record it.
      *
-     * @param stalledRuns the runs that have lacked disk for some time
+     * @param runsWithoutDisk the runs that have lacked disk for some time
      */
-    Optional<Command> planEviction(List<RunRecord> stalledRuns) {
+    Optional<Command> planEviction(List<RunRecord> runsWithoutDisk) {
         if (timers.isEvictionPending()) {
             return Optional.empty();
         }
+        // Free space does not help a run that has too few working disks.
+        long workingDiskCount =
+                capacity.machines.stream().filter(Machine::hasWorkingDisk).count();
+        List<RunRecord> stalledRuns = runsWithoutDisk.stream()
+                .filter(run -> run.submission().getRequiredCopyCount() <= workingDiskCount)
+                .toList();
         long freeBytes =
                 capacity.machines.stream().mapToLong(Machine::freeDiskBytes).sum();
         List<Candidate> finalCandidates = state.runs().stream()

@@ -26,6 +26,7 @@ public final class BlobCatalog implements BlobLocations {
     private static final long IDLE_SCAN_INTERVAL_NANOS = SECONDS.toNanos(3);
 
     private final Environment environment;
+    private final NodeIdentity identity;
     private final BlobIndex index;
     private final Replicator replicator;
     private final BlobRepairer repairer;
@@ -42,6 +43,7 @@ public final class BlobCatalog implements BlobLocations {
 
     public BlobCatalog(Environment environment, NodeIdentity identity, LiveNodes liveNodes) {
         this.environment = environment;
+        this.identity = identity;
         index = new BlobIndex(environment, liveNodes);
         replicator = new Replicator(environment, index, identity.incarnation());
         repairer = new BlobRepairer(environment, index, replicator);
@@ -65,6 +67,7 @@ public final class BlobCatalog implements BlobLocations {
             }
             case BlobMessage.RetainStatus status -> replicator.handleStatus(status);
             case BlobMessage.Locate locate -> sendSources(senderAddress, locate.blobs());
+            case BlobMessage.RenewClaim renewal -> requestConfirmations(renewal.blobs(), renewal.claim());
             default -> {}
         }
     }
@@ -123,8 +126,20 @@ public final class BlobCatalog implements BlobLocations {
         replicator.cancelJobs(claim);
     }
 
+    /** Any coordinator may be the leader, and delete a copy on a worker that this one does not reach. */
     @Override
     public void renewClaim(List<BlobRef> blobs, BlobClaim claim) {
+        if (blobs.isEmpty()) {
+            return;
+        }
+        requestConfirmations(blobs, claim);
+        index.getCoordinators().stream()
+                .filter(coordinator -> !coordinator.identity.equals(identity))
+                .forEach(coordinator ->
+                        environment.send(coordinator.identity.address(), new BlobMessage.RenewClaim(blobs, claim)));
+    }
+
+    private void requestConfirmations(List<BlobRef> blobs, BlobClaim claim) {
         index.refreshLiveness();
         for (BlobRef blob : blobs) {
             var request =

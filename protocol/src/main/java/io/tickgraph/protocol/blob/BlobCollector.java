@@ -8,6 +8,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -139,10 +140,26 @@ final class BlobCollector {
         Stream<HeldCopy> coordinatorCopies = index.getCopies(blob).stream()
                 .filter(held -> held.holder().isLive && !held.holder().isWorker)
                 .filter(held -> !isInput || !isBackup(held));
+        Optional<HeldCopy> otherRackCopy = findCopyInOtherRack(workerCopies);
         return Stream.concat(
                         workerCopies.size() > retainedCount ? workerCopies.stream() : Stream.empty(), coordinatorCopies)
-                .filter(this::isIdle)
+                .filter(held -> isIdle(held) && !otherRackCopy.equals(Optional.of(held)))
                 .toList();
+    }
+
+    /** If one rack has enough copies to give all three confirmations, returns a copy in another rack, which must stay. */
+    private static Optional<HeldCopy> findCopyInOtherRack(List<HeldCopy> copies) {
+        List<String> racks =
+                copies.stream().map(held -> held.holder().getRack()).toList();
+        return racks.stream()
+                .filter(rack -> Collections.frequency(racks, rack) >= BlobIndex.REPLICA_COUNT)
+                .findFirst()
+                .flatMap(rack -> copies.stream()
+                        .filter(held -> !held.holder().getRack().equals(rack))
+                        .min(Comparator.comparing(
+                                        (HeldCopy held) -> held.holder().isUnderDiskPressure())
+                                .thenComparingLong(held ->
+                                        held.holder().computeRank(held.copy().blob()))));
     }
 
     private boolean isBackup(HeldCopy held) {

@@ -58,6 +58,9 @@ public sealed interface BlobMessage extends Message {
     record RetainStatus(long jobId, BlobRef blob, NodeIdentity holder, RetainState state, long progressBytes)
             implements BlobMessage {}
 
+    /** Catalog to catalog: have the holders that the receiver reaches confirm {@code blobs} again. */
+    record RenewClaim(List<BlobRef> blobs, BlobClaim claim) implements BlobMessage {}
+
     /** The outcome of a {@link Retain} so far. */
     enum RetainState {
         PENDING,

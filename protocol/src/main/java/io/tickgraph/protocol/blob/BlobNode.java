@@ -106,7 +106,10 @@ public final class BlobNode implements LocalBlobs {
             case BlobMessage.Delete delete -> handleDelete(delete);
             case BlobMessage.InventoryAck ack -> reporter.handleAck(senderAddress, ack);
             case BlobMessage.InventoryRequest _ -> addCatalog(senderAddress);
-            case BlobMessage.Inventory _, BlobMessage.Locate _, BlobMessage.RetainStatus _ -> {}
+            case BlobMessage.Inventory _,
+                    BlobMessage.Locate _,
+                    BlobMessage.RetainStatus _,
+                    BlobMessage.RenewClaim _ -> {}
         }
     }
 

@@ -23,8 +23,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * On the leader, tells the catalog which blobs are referenced, and recomputes lost histories and output parts. A snapshot
- * is recomputed only on demand. Every blob stays referenced until it has a replacement, since its holders may return.
+ * On the leader, tells the catalog which blobs are referenced, and recomputes lost histories, output parts and the
+ * {@code snapshot_ticks} of ended runs. Any other snapshot is recomputed only on demand.
+ * Every blob stays referenced until it has a replacement, since its holders may return.
  */
 final class ArchiveMaintainer {
     /** A blob without a live holder for this long is taken as lost. */
@@ -32,8 +33,6 @@ final class ArchiveMaintainer {
 
     /** Of a longer interval between two checks, this process has observed only this much. */
     private static final long MAX_CHECK_INTERVAL_NANOS = 2 * SECOND_NANOS;
-
-    private static final long FAILURE_RETENTION_NANOS = 60 * SECOND_NANOS;
 
     /** After this time without a page of finished runs, the blobs of the other runs are repaired, and none is deleted. */
     private static final long PAGE_TIMEOUT_NANOS = 10 * SECOND_NANOS;
@@ -47,7 +46,7 @@ final class ArchiveMaintainer {
     private Map<BlobRef, Long> missingNanosByBlob = Map.of();
 
     private long lastCheckNanos;
-    private Map<Long, Long> failureNanosByRun = Map.of();
+    private final FailedRecomputations failures = new FailedRecomputations();
     private OptionalLong incompleteSinceNanos = OptionalLong.empty();
     private boolean isReading;
 
@@ -115,6 +114,7 @@ final class ArchiveMaintainer {
 
     boolean needsRepair(RunBlobs run) {
         return run.histories().stream().anyMatch(this::isLost)
+                || run.requestedSnapshots().stream().anyMatch(this::isSnapshotLost)
                 || (run.recomputesOutputs()
                         && (run.hasOutputDefect() || run.outputParts().stream().anyMatch(this::isLost)));
     }
@@ -131,20 +131,13 @@ final class ArchiveMaintainer {
         }
     }
 
-    /**
-     * Deletes the redundant recomputations, and the failed ones that clients have had time to see, so that a later export
-     * starts another. While its target needs a repair, a failed one stays and prevents endless attempts.
-     */
+    /** Deletes the redundant recomputations, and the expired failed ones, so that a later request or repair starts another. */
     private void deleteObsoleteRecomputations(ClusterState state, long nowNanos) {
-        failureNanosByRun = state.runs().stream()
-                .filter(run -> run.submission().hasGoal(Submission.Goal.SNAPSHOT)
-                        && run.lifecycle().hasFailure())
-                .collect(Collectors.toMap(RunRecord::id, run -> failureNanosByRun.getOrDefault(run.id(), nowNanos)));
+        Set<Long> expiredIds = failures.pollExpiredRunIds(
+                state, target -> target.lacksOutputs() || needsRepair(target.listBlobs()), nowNanos);
         for (RunRecord run : state.runs()) {
-            boolean isExpired = nowNanos - failureNanosByRun.getOrDefault(run.id(), nowNanos) > FAILURE_RETENTION_NANOS;
             state.findTarget(run)
-                    .filter(target -> isRedundant(run, target)
-                            || (isExpired && !target.lacksOutputs() && !needsRepair(target.listBlobs())))
+                    .filter(target -> isRedundant(run, target) || expiredIds.contains(run.id()))
                     .ifPresent(_ -> services.commitLog().propose(new Command.DeleteRun(run.id()), _ -> {}));
         }
     }
@@ -160,6 +153,7 @@ final class ArchiveMaintainer {
             case OUTPUTS ->
                 !target.lacksOutputs()
                         && OutputCoverage.findDefect(target).isEmpty()
+                        && OutputCoverage.findUnverifiedEnd(target).isEmpty()
                         && target.listBlobs().outputParts().stream().noneMatch(catalog::isMissing);
             case HISTORY -> target.listBlobs().histories().stream().noneMatch(catalog::isMissing);
             case RECOVERY -> false; // The target's coordinator decides.
@@ -169,6 +163,7 @@ final class ArchiveMaintainer {
     private Optional<Command> findRepair(ClusterState state, RunRecord run) {
         return HistoryRestoration.findRecomputation(state, run, this::isLost)
                 .or(() -> findOutputRepair(state, run))
+                .or(() -> findSnapshotRepair(state, run))
                 .map(command -> command.skipMissingSnapshots(run, catalog::isMissing));
     }
 
@@ -179,12 +174,33 @@ final class ArchiveMaintainer {
                 || !run.lifecycle().recomputesOutputs()
                 || !state.getRecomputations(run, Submission.Goal.OUTPUTS).isEmpty()
                 || state.getRecomputations(run.id()).stream()
-                        .anyMatch(other -> !other.lifecycle().hasFailure())) {
+                        .anyMatch(other ->
+                                !other.lifecycle().hasFailure() && precedesRepair(other, run, ticks.firstTick()))) {
             return Optional.empty();
         }
         return Optional.of(new Command.Recompute(
                 new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, ticks.firstTick()),
                 run.getSpec().limitToScenario(ticks.firstTick(), ticks.lastTick())));
+    }
+
+    /** A repair does not wait for an export, unless that recomputes the state from which the scenario of {@code tick} starts. */
+    private static boolean precedesRepair(RunRecord recomputation, RunRecord target, int tick) {
+        return !recomputation.submission().hasGoal(Submission.Goal.SNAPSHOT)
+                || recomputation.getSpec().finalTick()
+                        == target.getSpec().getSpecAt(tick).getForkTick();
+    }
+
+    /** Selects the earliest snapshot, from which the recomputation of the next one then starts. */
+    private Optional<Command.Recompute> findSnapshotRepair(ClusterState state, RunRecord run) {
+        return run.listRestorableSnapshotTicks().stream()
+                .filter(tick -> isSnapshotLost(run.archive().findSnapshot(tick).map(Archive.Snapshot::shards)))
+                .findFirst()
+                .filter(_ -> state.getRecomputations(run.id()).isEmpty())
+                .map(tick -> Command.Recompute.createForSnapshot(run.id(), tick));
+    }
+
+    private boolean isSnapshotLost(Optional<List<BlobRef>> shards) {
+        return shards.isEmpty() || shards.get().stream().anyMatch(this::isLost);
     }
 
     private Optional<OutputCoverage.TickRange> findTicksWithoutOutputs(RunRecord run) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,12 +85,16 @@ final class BlobReferences {
         return groups;
     }
 
-    /** Returns those of the derived groups whose loss only delays a request: the snapshots of reproducible runs. */
+    /** Returns those of the derived groups whose loss only delays a request: the snapshots that only reproducible runs have. */
     Set<List<BlobRef>> listReproducibleSnapshots(ClusterState state) {
-        return streamRuns(state)
-                .filter(RunBlobs::isReproducible)
-                .flatMap(run -> run.snapshots().stream())
-                .collect(Collectors.toSet());
+        Map<Boolean, Set<List<BlobRef>>> snapshotsByReproducibility = streamRuns(state)
+                .collect(Collectors.partitioningBy(
+                        RunBlobs::isReproducible,
+                        Collectors.flatMapping(
+                                run -> run.snapshots().stream(), Collectors.toCollection(HashSet::new))));
+        Set<List<BlobRef>> snapshots = Objects.requireNonNull(snapshotsByReproducibility.get(true));
+        snapshots.removeAll(Objects.requireNonNull(snapshotsByReproducibility.get(false)));
+        return snapshots;
     }
 
     /** Returns those of the derived groups that only shorten recomputations: the automatic snapshots. */

@@ -1,14 +1,16 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Checks that the output parts of a run cover each tick exactly once.
  *
  * <p>Parts start where the previous ones end, and are stored only if there are rows. So only the last ticks of a scenario
- * may have no part, and only after the last tick with rows, which the frontier of a snapshot records.
+ * may have no part, and only after the last tick with rows, which a frontier records.
  */
 public final class OutputCoverage {
     private OutputCoverage() {}
@@ -22,8 +24,8 @@ public final class OutputCoverage {
             return Optional.empty();
         }
         Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
-        int[] ticksWithRows = archive.snapshots().stream()
-                .mapToInt(snapshot -> snapshot.frontier().lastOutputTick())
+        int[] ticksWithRows = streamFrontiers(run, archive)
+                .mapToInt(Frontier::lastOutputTick)
                 .sorted()
                 .toArray();
         var previous = new TickRange(-1, -1);
@@ -44,6 +46,42 @@ public final class OutputCoverage {
             previous = range;
         }
         return findUncoveredRows(run, ticksWithRows, previous, archive.sealedTick());
+    }
+
+    /**
+     * Returns the ticks to recompute if a repair under an earlier format version may have removed the last parts of {@code run},
+     * and no frontier shows whether the ticks after the remaining ones have rows. The range includes the last part, which
+     * the recomputation extends over those ticks.
+     */
+    public static Optional<TickRange> findUnverifiedEnd(RunRecord run) {
+        Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
+        if (archive.outputParts().isEmpty()) {
+            return Optional.empty();
+        }
+        Archive.OutputPart lastPart = archive.outputParts().getLast();
+        int endTick = run.getSpec().limitToScenario(lastPart.firstTick(), archive.sealedTick());
+        boolean isVerified = lastPart.lastTick() >= endTick
+                || streamFrontiers(run, archive).anyMatch(frontier -> frontier.tick() >= endTick)
+                || StoredVersion.isCurrent(run.getSpec().getSpecAt(endTick).scenarioJson());
+        return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.firstTick(), endTick));
+    }
+
+    /** Extends the last parts of the retired {@code run} like a recomputation, if its former frontier shows no later rows. */
+    static RunRecord recordVerifiedEnd(RunRecord run, Optional<Frontier> frontier) {
+        TickRange end = findUnverifiedEnd(run).orElse(null);
+        if (end == null || frontier.isEmpty() || findDefect(run).isPresent()) {
+            return run;
+        }
+        List<Archive.OutputPart> lastParts = run.archive().outputParts().stream()
+                .filter(part -> part.firstTick() == end.firstTick())
+                .toList();
+        return frontier.get().lastOutputTick() > lastParts.getLast().lastTick()
+                ? run
+                : run.withArchive(run.archive()
+                        .replaceOutputs(
+                                end.firstTick(),
+                                end.lastTick(),
+                                extendParts(lastParts, end.firstTick(), end.lastTick())));
     }
 
     /** Returns whether replacing the parts of {@code firstTick..lastTick} would remove rows of other ticks. */
@@ -68,6 +106,11 @@ public final class OutputCoverage {
             nextTick = endTick + 1;
         }
         return extendedParts;
+    }
+
+    private static Stream<Frontier> streamFrontiers(RunRecord run, Archive archive) {
+        return Stream.concat(
+                archive.snapshots().stream().map(Archive.Snapshot::frontier), run.progress().frontier().stream());
     }
 
     private static Optional<TickRange> findUncoveredRows(

@@ -185,6 +185,10 @@ final class Recomputations {
         if (!isSuspect && !isRequired && !state.isBeforeVersionThree()) {
             return marked; // The target can continue, and nothing contradicts its ticks.
         }
+        if (mismatchTick.isEmpty() && !state.isBeforeVersionFour() && lacksOnlySnapshot(target)) {
+            // Without a failure, its lost data stays recomputable.
+            return applyRetirement(marked.putRun(RunUpdates.retireRun(target, lifecycle.markRetired())), target.id());
+        }
         RunRecord markedTarget = target.withLifecycle(lifecycle);
         // A run that has ended is live until it has stored its final state, which it cannot do without its recovery.
         boolean isBlocked = isRequired && lifecycle.isLive() && !state.isBeforeVersionThree();
@@ -192,5 +196,11 @@ final class Recomputations {
                 ? SuspectTick.markRelatives(marked.putRun(markedTarget), markedTarget)
                 : applyRetirement(
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
+    }
+
+    private static boolean lacksOnlySnapshot(RunRecord run) {
+        return !run.isInternal()
+                && run.lifecycle().phase().isTerminal()
+                && run.getOutputTick() == run.getCommittedTick();
     }
 }

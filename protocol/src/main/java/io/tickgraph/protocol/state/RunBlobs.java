@@ -2,8 +2,13 @@ package io.tickgraph.protocol.state;
 
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.Optional;
 
-/** The blobs that a run refers to. Model jars and histories cannot be recomputed. */
+/**
+ * The blobs that a run refers to. Model jars and histories cannot be recomputed.
+ *
+ * @param requestedSnapshots for each of {@link RunRecord#listRestorableSnapshotTicks}, its snapshot if one is registered
+ */
 public record RunBlobs(
         long runId,
         List<BlobRef> modelJars,
@@ -12,4 +17,5 @@ public record RunBlobs(
         List<BlobRef> outputParts,
         boolean recomputesOutputs,
         boolean isReproducible,
-        boolean hasOutputDefect) {}
+        boolean hasOutputDefect,
+        List<Optional<List<BlobRef>>> requestedSnapshots) {}

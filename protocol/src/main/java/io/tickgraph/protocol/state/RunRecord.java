@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.List;
 
 /**
@@ -79,14 +78,23 @@ public record RunRecord(
                 archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
                 lifecycle.recomputesOutputs(),
                 isReproducible(),
-                OutputCoverage.findDefect(this).isPresent());
+                OutputCoverage.findDefect(this).isPresent(),
+                listRestorableSnapshotTicks().stream()
+                        .map(tick -> archive.findSnapshot(tick).map(Archive.Snapshot::shards))
+                        .toList());
     }
 
-    /** An earlier release may have applied a rule that this one has corrected, or accepted an irreproducible jar. */
+    /** Returns whether a recomputation can be relied on to restore any committed state. */
     public boolean isReproducible() {
-        // No fork is older than the run from tick 0.
-        return lifecycle.recomputesOutputs()
-                && StoredVersion.isCurrent(getSpec().listLineage().getLast().scenarioJson());
+        return lifecycle.recomputesOutputs() && getSpec().isReproducible();
+    }
+
+    /** Returns the committed {@code snapshot_ticks} that a retired run has executed itself, if it can recompute them. */
+    public List<Integer> listRestorableSnapshotTicks() {
+        List<Integer> ticks = getSpec().snapshotTicks().stream()
+                .filter(tick -> tick > getSpec().getForkTick() && tick <= getCommittedTick())
+                .toList();
+        return ticks.isEmpty() || (lifecycle.isRetired() && isReproducible()) ? ticks : List.of();
     }
 
     /** Returns whether the run was retired before its last output rows were stored, so that they must be recomputed. */

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,6 +139,17 @@ public record RunSpec(
         int inheritedTick =
                 origin.map(parent -> parent.spec().findVerifiedTick(sharedTick)).orElse(-1);
         return inheritedTick == sharedTick && executesTwice() ? lastTick : inheritedTick;
+    }
+
+    /**
+     * Returns false if an earlier release may have applied a rule that this one has corrected, or if a model jar may be
+     * irreproducible because its ticks were executed only once.
+     */
+    public boolean isReproducible() {
+        List<RunSpec> lineage = listLineage();
+        // No fork is older than the run from tick 0.
+        return StoredVersion.isCurrent(lineage.getLast().scenarioJson)
+                && lineage.stream().allMatch(spec -> spec.modelJar.isEmpty() || spec.executesTwice());
     }
 
     /** Returns the memory without which the run cannot advance. */

@@ -27,7 +27,12 @@ final class RunUpdates {
                 original.withOwnership(new Ownership(ownership.epoch(), ownership.coordinator(), update.sequence()));
         for (RunChange change : update.changes()) {
             if (run.lifecycle().isLive() && run.ownership().epoch() == update.epoch()) {
+                RunRecord previous = run;
                 run = applyChange(state, run, change);
+                if (run.lifecycle().isRetired() && !state.isBeforeVersionFour()) {
+                    run = OutputCoverage.recordVerifiedEnd(
+                            run, previous.progress().frontier());
+                }
                 if (change instanceof RunChange.SetLayout layout) {
                     run = run.raiseReplicaCount(countMachines(state, layout));
                 }

@@ -45,7 +45,7 @@ public final class WorkerRegistry {
         var workersByName = new TreeMap<String, WorkerRecord>();
         Stream.concat(state.workers().stream(), workers.stream())
                 .forEach(worker -> workersByName.put(worker.name(), worker));
-        return limitRuns(state, state.withWorkers(List.copyOf(workersByName.values())));
+        return lowerReplicaCounts(state, state.withWorkers(List.copyOf(workersByName.values())));
     }
 
     /**
@@ -63,8 +63,32 @@ public final class WorkerRegistry {
                 .toList());
     }
 
-    /** Lowers the replica counts of unfinished runs if {@code changed} has fewer machines than {@code previous}. */
+    /** Adapts the replica counts of unfinished runs to a drain, or to its reversal. */
     static ClusterState limitRuns(ClusterState previous, ClusterState changed) {
+        int machineCount = countMachines(changed);
+        if (machineCount <= countMachines(previous)) {
+            return lowerReplicaCounts(previous, changed);
+        }
+        ClusterState state = changed;
+        for (RunRecord run : changed.runs()) {
+            RunRecord raised = run.raiseReplicaCount(machineCount);
+            if (run.lifecycle().isLive()
+                    && raised.submission().getRequiredCopyCount()
+                            > run.submission().getRequiredCopyCount()) {
+                // A commit that is in flight may have too few copies.
+                raised = raised.withOwnership(
+                        run.ownership().startNextEpoch(run.ownership().coordinator()));
+            }
+            if (!run.lifecycle().isRetired()
+                    && raised.submission().replicaCount() > run.submission().replicaCount()) {
+                state = state.putRun(raised);
+            }
+        }
+        return state;
+    }
+
+    /** Lowers the replica counts of unfinished runs if {@code changed} has fewer machines than {@code previous}. */
+    private static ClusterState lowerReplicaCounts(ClusterState previous, ClusterState changed) {
         if (countMachines(changed) >= countMachines(previous)) {
             return changed;
         }

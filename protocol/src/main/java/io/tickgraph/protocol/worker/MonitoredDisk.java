@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,15 @@ final class MonitoredDisk implements Disk {
     static final int ERROR_RETENTION_CHECK_COUNT = 3;
     static final int MAX_READ_ATTEMPT_COUNT = 3;
 
+    /** The deletion of a tree takes any number of system calls. */
+    static final int DELETION_TIMEOUT_CHECK_COUNT = 120;
+
+    /** Outlasts the time for which a stalled run avoids this worker before it writes here again. */
+    static final int FAULT_RETENTION_CHECK_COUNT = 30;
+
+    /** The messages of EIO and EROFS, since an {@link IOException} has no error number. */
+    private static final Pattern FAULT_MESSAGE = Pattern.compile("Input/output error|Read-only file system");
+
     private static final Logger LOGGER = LoggerFactory.getLogger(MonitoredDisk.class);
 
     private final Disk disk;
@@ -42,6 +52,7 @@ final class MonitoredDisk implements Disk {
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicLong checkCount = new AtomicLong();
     private final AtomicLong unsyncedBytes = new AtomicLong();
+    private final AtomicLong faultExpiryCheckCount = new AtomicLong();
     private final AtomicReference<@Nullable ReadError> lastReadError = new AtomicReference<>();
     private @Nullable PendingCall overdueCall;
 
@@ -81,6 +92,11 @@ final class MonitoredDisk implements Disk {
                 : "The disk does not complete the " + overdueCall.operation() + " of " + overdueCall.path() + ".";
     }
 
+    /** Returns whether the disk hangs, or has recently had an error that free space would not prevent. For the event loop. */
+    boolean hasFault() {
+        return overdueCall != null || checkCount.get() < faultExpiryCheckCount.get();
+    }
+
     /** Describes a recent read error, or returns an empty string. */
     String getReadError() {
         ReadError error = lastReadError.get();
@@ -117,10 +133,12 @@ final class MonitoredDisk implements Disk {
         timeVoidCall("rename", sourcePath, () -> disk.renamePath(sourcePath, targetPath));
     }
 
-    /** Not timed, because a tree takes any number of system calls. */
     @Override
     public void deletePath(String path) throws IOException {
-        disk.deletePath(path);
+        timeCall("deletion", path, DELETION_TIMEOUT_CHECK_COUNT, () -> {
+            disk.deletePath(path);
+            return path;
+        });
     }
 
     @Override
@@ -133,7 +151,7 @@ final class MonitoredDisk implements Disk {
         return timeCall("statfs", "the data directory", disk::getFreeBytes);
     }
 
-    /** Not timed, like {@link #deletePath}. */
+    /** Not timed, because a tree takes any number of system calls. */
     @Override
     public long measureDirectory(String directory) throws IOException {
         return disk.measureDirectory(directory);
@@ -170,12 +188,21 @@ final class MonitoredDisk implements Disk {
     }
 
     private <T> T timeCall(String operation, String path, Call<T> call) throws IOException {
-        long timeoutCheckCount = MIN_TIMEOUT_CHECK_COUNT + unsyncedBytes.get() / MIN_WRITTEN_BYTES_PER_CHECK;
+        return timeCall(operation, path, MIN_TIMEOUT_CHECK_COUNT, call);
+    }
+
+    private <T> T timeCall(String operation, String path, int minCheckCount, Call<T> call) throws IOException {
+        long timeoutCheckCount = minCheckCount + unsyncedBytes.get() / MIN_WRITTEN_BYTES_PER_CHECK;
         var pending =
                 new PendingCall(callCount.incrementAndGet(), operation, path, checkCount.get() + timeoutCheckCount);
         pendingCalls.add(pending);
         try {
             return call.run();
+        } catch (IOException failure) {
+            if (FAULT_MESSAGE.matcher(String.valueOf(failure.getMessage())).find()) {
+                faultExpiryCheckCount.set(checkCount.get() + FAULT_RETENTION_CHECK_COUNT);
+            }
+            throw failure;
         } finally {
             pendingCalls.remove(pending);
         }

@@ -185,7 +185,8 @@ public final class Worker implements Node {
                 freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
                 services.transfers().getWrittenBytes(),
-                usage);
+                usage,
+                services.disk().hasFault());
         var heartbeat = new ClusterMessage.WorkerHeartbeat(
                 settings.identity(), capacity, witness.getWitness(), heartbeatIntervalNanos);
         settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));

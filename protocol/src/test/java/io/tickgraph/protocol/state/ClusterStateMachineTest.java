@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -207,7 +208,24 @@ class ClusterStateMachineTest {
         failRecomputationTwice(new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0));
         assertLifecycle(RunState.COMPLETED, OptionalInt.empty());
         assertTrue(fixture.state.isSettled(getRun()));
-        assertEquals("killed", getRun().lifecycle().getReason());
+        assertTrue(getRun().isReproducible());
+    }
+
+    @Test
+    void failedRecoveryInFormatVersionThreeKeepsItsEffect() {
+        var stored = new StateFixture(3);
+        long targetId = stored.startNewRun();
+        stored.updateRun(targetId, createCommit(0, FINAL_TICK), new RunChange.Complete());
+        failRecomputationTwice(stored, new Submission.Recomputation(targetId, Submission.Goal.RECOVERY, 0));
+        assertTrue(stored.state.isSettled(stored.getRun(targetId)));
+        assertEquals("killed", stored.getRun(targetId).lifecycle().getReason());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void reliesOnRecomputingAJarOnlyIfItsTicksWereReplayed(boolean replaysAll) {
+        long jarRunId = fixture.submitRun("{}", Optional.of(new BlobRef("2".repeat(64), 1)), replaysAll);
+        assertEquals(replaysAll, fixture.getRun(jarRunId).isReproducible());
     }
 
     @Test

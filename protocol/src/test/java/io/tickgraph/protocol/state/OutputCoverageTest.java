@@ -2,7 +2,6 @@ package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.state.OutputCoverage.TickRange;
@@ -10,6 +9,8 @@ import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repairs of the output parts of run 1, which has parts of the ticks 0..3, 4..6 and 7..8, and no later rows. */
 class OutputCoverageTest {
@@ -68,18 +69,50 @@ class OutputCoverageTest {
         assertEquals(Optional.of(new TickRange(7, 8)), findDefect(1));
     }
 
-    /** Expected to fail: see journal/bug-overlapping-output-repairs-drop-rows.md. */
     @Test
     void findsGapAfterLastPartWithoutASnapshot() {
         storeGap(4, 6, 8);
-        RunRecord run = fixture.getRun(1);
-        Optional<TickRange> defect =
-                OutputCoverage.findDefect(run.withArchive(run.archive().removeSnapshot(FINAL_TICK)));
+        assertEquals(Optional.empty(), findUnverifiedEnd());
+        fixture.applyCommand(new Command.DropSnapshot(1, FINAL_TICK));
+        assertEquals(Optional.of(new TickRange(4, FINAL_TICK)), findUnverifiedEnd());
 
-        expectFailure(
-                AssertionError.class,
-                "but was: <Optional.empty>",
-                () -> assertEquals(Optional.of(7), defect.map(TickRange::firstTick)));
+        finishRepair(requestRepair(4, FINAL_TICK), 4, LAST_OUTPUT_TICK, FINAL_TICK);
+        assertEquals(List.of("0..3", "4..10"), listParts());
+        assertEquals(Optional.empty(), findUnverifiedEnd());
+    }
+
+    @Test
+    void findsGapAfterLastPartOfALiveRun() {
+        storeGap(4, 6, 8);
+        RunRecord run = fixture.getRun(1);
+        Optional<Frontier> frontier = run.archive().findSnapshot(FINAL_TICK).map(Archive.Snapshot::frontier);
+        assertEquals(
+                Optional.of(new TickRange(7, 8)),
+                OutputCoverage.findDefect(run.withArchive(run.archive().removeSnapshot(FINAL_TICK))
+                        .withProgress(run.progress().withFrontier(frontier))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 0..10", "9, 0..8"})
+    void recordsLastTicksWithoutRowsWhenARunOfVersionThreeRetires(int lastOutputTick, String expectedPart) {
+        long runId = fixture.startRun(fixture.submitRun("{\"format_version\":3}", Optional.empty(), false));
+        var commit = (RunChange.Commit) createCommit(0, FINAL_TICK);
+        var frontier = new Frontier(FINAL_TICK, new long[0], List.of(), 0, 0, lastOutputTick);
+        fixture.updateRun(
+                runId,
+                new RunChange.Commit(commit.ticks(), frontier, commit.timings()),
+                new RunChange.SealOutputs(0, 8, BLOBS),
+                new RunChange.SealOutputs(9, FINAL_TICK, List.of()),
+                new RunChange.Complete(),
+                new RunChange.Retire());
+        Archive.OutputPart part = fixture.getRun(runId).archive().outputParts().getLast();
+        assertEquals(expectedPart, part.firstTick() + ".." + part.lastTick());
+    }
+
+    @Test
+    void trustsLastTicksWithoutRowsOfTheCurrentVersion() {
+        fixture.applyCommand(new Command.DropSnapshot(1, FINAL_TICK));
+        assertEquals(Optional.empty(), findUnverifiedEnd());
     }
 
     @Test
@@ -92,7 +125,8 @@ class OutputCoverageTest {
         var cluster = new StateFixture(entryVersion);
         var frontier = new Frontier(FINAL_TICK, new long[0], List.of(), 0, 0, LAST_OUTPUT_TICK);
         cluster.updateRun(
-                cluster.startNewRun(),
+                cluster.startRun(
+                        cluster.submitRun("{\"format_version\":" + entryVersion + "}", Optional.empty(), false)),
                 createCommit(0, FINAL_TICK),
                 new RunChange.SealOutputs(0, 3, BLOBS),
                 new RunChange.SealOutputs(4, 6, BLOBS),
@@ -143,5 +177,9 @@ class OutputCoverageTest {
         return fixture.getRun(1).archive().outputParts().stream()
                 .map(part -> part.firstTick() + ".." + part.lastTick())
                 .toList();
+    }
+
+    private Optional<TickRange> findUnverifiedEnd() {
+        return OutputCoverage.findUnverifiedEnd(fixture.getRun(1));
     }
 }

@@ -56,6 +56,26 @@ public final class StateFixture {
         return runId;
     }
 
+    long submitRun(String scenarioJson, Optional<BlobRef> modelJar, boolean replaysAll) {
+        long runId = state.nextRunId();
+        var spec = new RunSpec(
+                "graph",
+                scenarioJson,
+                modelJar,
+                new byte[0],
+                FINAL_TICK,
+                List.of(),
+                false,
+                SPEC.stateBytes(),
+                SPEC.memoryBytes(),
+                Optional.empty(),
+                0,
+                replaysAll,
+                new byte[0]);
+        applyCommand(new Command.SubmitRun("request-" + runId, 0, spec, 3, Optional.empty()));
+        return runId;
+    }
+
     /** Starts a run whose spec no other test shares, so that the test may change its arrays. */
     public long startRunWithOwnSpec() {
         long runId = state.nextRunId();

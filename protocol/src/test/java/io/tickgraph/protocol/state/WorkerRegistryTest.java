@@ -36,6 +36,18 @@ class WorkerRegistryTest {
     }
 
     @Test
+    void raisesCountAndRejectsPendingCommitOnceADrainIsUndone() {
+        registerWorkers("a1", "b1");
+        long runId = fixture.startRun(submitRun(2));
+        fixture.applyCommand(new Command.SetDrained("b1", true));
+        Command commitWithOneCopy = fixture.createUpdate(runId, StateFixture.createCommit(0, 5));
+        fixture.applyCommand(new Command.SetDrained("b1", false));
+        assertEquals(2, getReplicaCount(runId));
+        fixture.applyCommand(commitWithOneCopy);
+        assertEquals(-1, fixture.getRun(runId).getCommittedTick());
+    }
+
+    @Test
     void countsAWorkerOnlyUnderItsLatestLabel() {
         registerWorkers("a1");
         fixture.applyCommand(new Command.RegisterWorkers(List.of(new WorkerRecord("a1", "renamed"))));

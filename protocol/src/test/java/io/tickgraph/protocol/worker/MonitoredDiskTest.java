@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tickgraph.storage.Disk;
@@ -17,8 +18,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MonitoredDiskTest {
-    private final MonitoredDisk disk = new MonitoredDisk((Disk) Proxy.newProxyInstance(
-            Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, _, _) -> new ScriptedFile()));
+    private final MonitoredDisk disk = new MonitoredDisk((Disk)
+            Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, _) -> {
+                var file = new ScriptedFile();
+                if (method.getName().equals("deletePath")) {
+                    file.syncContent();
+                }
+                return file;
+            }));
     private int readFailureCount;
     private int syncCheckCount;
     private String timeoutErrorAtEndOfSync = "";
@@ -75,6 +82,25 @@ class MonitoredDiskTest {
         assertEquals("", timeoutErrorAtEndOfSync);
         disk.createFile("small").syncContent();
         assertEquals("The disk does not complete the fsync of small.", timeoutErrorAtEndOfSync);
+    }
+
+    @Test
+    void reportsAnOverdueDeletion() throws IOException {
+        syncCheckCount = MonitoredDisk.DELETION_TIMEOUT_CHECK_COUNT;
+        disk.deletePath("file");
+        assertEquals("", timeoutErrorAtEndOfSync);
+        syncCheckCount++;
+        disk.deletePath("file");
+        assertEquals("The disk does not complete the deletion of file.", timeoutErrorAtEndOfSync);
+    }
+
+    @Test
+    void takesNoFullDiskForFaulty(@TempDir Path directory) throws IOException {
+        var full = new MonitoredDisk(new LocalDisk(directory, 1));
+        try (DiskFile file = full.createFile("file")) {
+            assertThrows(IOException.class, () -> file.appendBytes(ByteBuffer.allocate(2)));
+        }
+        assertFalse(full.hasFault());
     }
 
     private void runChecks(int count) {

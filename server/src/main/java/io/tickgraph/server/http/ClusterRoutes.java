@@ -1,6 +1,7 @@
 package io.tickgraph.server.http;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
@@ -11,6 +12,7 @@ import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
+import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.WorkerRecord;
 import io.tickgraph.protocol.state.WorkerRegistry;
 import io.tickgraph.server.api.ClusterStatus;
@@ -72,8 +74,34 @@ final class ClusterRoutes {
                 Requests.findClientSequence(context),
                 FenceKey.forWorker(name),
                 state -> state.drainedWorkerNames().contains(name) == isDrained,
-                _ -> new Command.SetDrained(name, isDrained));
+                state -> {
+                    if (isDrained) {
+                        checkSecondMachineRemains(state, name);
+                    }
+                    return new Command.SetDrained(name, isDrained);
+                });
         context.status(HttpStatus.NO_CONTENT);
+    }
+
+    /** Refuses a drain that would pause a run with {@code verify = "all"}. An unreachable worker is of no use to that run. */
+    private void checkSecondMachineRemains(ClusterState state, String name) {
+        boolean isLive = cluster.queryService(ClusterService::getWorkers).stream()
+                .anyMatch(worker -> worker.isLive() && worker.identity().name().equals(name));
+        long remainingMachineCount = WorkerRegistry.listUndrainedWorkers(state).stream()
+                .filter(worker -> !worker.name().equals(name))
+                .map(WorkerRecord::machine)
+                .distinct()
+                .count();
+        if (!isLive || remainingMachineCount != 1 || WorkerRegistry.countMachines(state) == 1) {
+            return;
+        }
+        for (RunRecord run : state.runs()) {
+            if (run.getSpec().verifiesAll() && !run.lifecycle().phase().isTerminal()) {
+                throw new ConflictResponse("Run " + run.id()
+                        + " has verify = \"all\" and needs two machines, but only one would remain without " + name
+                        + ". Start a worker on another machine, or wait for the run or cancel it");
+            }
+        }
     }
 
     private String requireWorkerName(Context context, ClusterState state) {
