@@ -128,6 +128,10 @@ final class TrackingEngine implements Engine {
         this.closers = closers;
     }
 
+    boolean hasOpenExecutor(int shard) {
+        return openExecutors.stream().anyMatch(open -> open.shard() == shard);
+    }
+
     /** Returns the memory from which the oldest open executor of {@code shard} reads its graph. */
     MemorySegment getShardFile(int shard) {
         return openExecutors.stream()

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +133,52 @@ class MemoryCorruptionTest {
             script.finishRuns();
             assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().phase());
         }
+    }
+
+    /** The wrong term stands for one that a damaged attribute causes. The restart precedes the next check of the copy. */
+    @Test
+    void usesNoSetupTermOfDamagedGraphCopy() {
+        for (long seed = 0; seed < 8; seed++) {
+            try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
+                TrackingEngine engine = script.cluster.engine;
+                script.runUntil("the executor", () -> engine.hasOpenExecutor(0));
+                flipGraphBit(script, copy -> copy.byteSize() - 1);
+                engine.isMiscountDetectable = false;
+                engine.miscountingShard = 0;
+                script.runUntil("tick 0", () -> engine.countPrograms(0, 0) > 0);
+                assertEquals(-1, engine.miscountingShard);
+                restartWorkers(script);
+                script.finishRuns();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void completesJarAfterFlipInEdgeAndCrash(int machineCount) {
+        for (long seed = 0; seed < 4; seed++) {
+            try (var script = new ScriptedRun(
+                    seed,
+                    Workload.getVariant(AUDIT_VARIANT, true),
+                    machineCount,
+                    SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+                TrackingEngine engine = script.cluster.engine;
+                script.runUntilTick(20);
+                int newTick = IntStream.iterate(20, tick -> tick + 1)
+                        .filter(tick -> engine.countPrograms(0, tick) == 0)
+                        .findFirst()
+                        .orElseThrow();
+                flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
+                script.runUntil("two more ticks", () -> engine.countPrograms(0, newTick + 2) > 0);
+                restartWorkers(script);
+                script.finishRuns();
+            }
+        }
+    }
+
+    private static void restartWorkers(ScriptedRun script) {
+        script.cluster.workers.forEach(Host::kill);
+        script.cluster.workers.forEach(Host::start);
     }
 
     private static List<Frontier.Shard> computeFinalShards(ScriptedRun script) {

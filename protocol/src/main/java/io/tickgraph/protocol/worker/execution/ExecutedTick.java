@@ -33,8 +33,8 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         long startNanos = clock.getNanos();
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs().get();
-        SetupLog.repeatRounds(inputs.readSetupLog(), executor);
         executor.setCrossChecking(request.record() != null && run.spec().replaysAll());
+        SetupLog.repeatRounds(inputs.readSetupLog(), executor);
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);

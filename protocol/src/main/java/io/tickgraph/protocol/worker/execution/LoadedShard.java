@@ -267,6 +267,12 @@ public final class LoadedShard implements AutoCloseable {
         }
     }
 
+    /** Verifies all that the results so far depend on. Runs in a task. */
+    void verifyMemory() {
+        verifyTopology();
+        executor.verifyState();
+    }
+
     /** Reads the executor's whole copy of the graph file. Runs in a task. */
     void verifyTopology() {
         if (!(executor instanceof IsolatedExecutor isolated ? isolated.verifyGraphCopy() : topology.verifyContent())) {

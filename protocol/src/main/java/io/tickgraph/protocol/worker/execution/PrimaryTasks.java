@@ -112,7 +112,7 @@ final class PrimaryTasks {
                     if (run.spec().replaysAll()) {
                         // Any difference from this result fails the run, so corrupt memory must not produce one. A
                         // later verification would be lost with the executor in a migration or a crash.
-                        loaded.executor.verifyState();
+                        loaded.verifyMemory();
                     }
                     return executed;
                 },

@@ -34,8 +34,7 @@ final class Replay {
             ExecutedTick executed = ExecutedTick.execute(clock, run, loaded.executor, request);
             if (!executed.getPosition().equals(header.position())) {
                 // A mismatch can fail the run, unless these checks blame this executor's memory.
-                loaded.verifyTopology();
-                loaded.executor.verifyState();
+                loaded.verifyMemory();
                 return false;
             }
             reproducedTicks.add(executed);

@@ -129,7 +129,7 @@ final class SetupRunner {
     private long[] computeTerm(LoadedShard loaded, Job.Setup job) {
         heap.checkSetupTermBytes(job.termBytes());
         long[] term = loaded.executor.computeSetup(job.globals());
-        loaded.executor.verifyState();
+        loaded.verifyMemory();
         return term;
     }
 
