@@ -38,6 +38,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     /** A recomputation is executed once and compared afterwards, so a miscalculation may reach its ticks. */
     boolean hasMiscalculation;
 
+    /** Whether a miscalculation has failed a user's run that replays all ticks. */
+    boolean hasFailedOnDifference;
+
     private final Set<Long> wrongRecomputationIds = new HashSet<>();
     private final Set<List<BlobRef>> wrongSnapshots = new HashSet<>();
     private final World world;
@@ -72,8 +75,12 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             world.checkInvariant(
                     run.getCommittedTick() >= previous.getCommittedTick(),
                     () -> "P4: the committed tick went backward");
+            if (isFailedByMiscalculation(run)) {
+                hasFailedOnDifference = true;
+                world.recordPath("observed: run failed on a difference", run.id());
+            }
             world.checkInvariant(
-                    run.lifecycle().phase() != RunState.FAILED || isRefutedRecomputation(run),
+                    run.lifecycle().phase() != RunState.FAILED || isRefutedRecomputation(run) || hasFailedOnDifference,
                     () -> "Run " + run.id() + " failed: " + run.lifecycle().failure());
             if (run.ownership().epoch() > Math.max(1, previous.ownership().epoch())) {
                 world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
@@ -133,6 +140,16 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** A recomputation that differs marks the ticks of a run that has ended. */
+    private boolean isFailedByMiscalculation(RunRecord run) {
+        return hasMiscalculation
+                && engine.miscalculatingShard < 0
+                && !run.isInternal()
+                && run.getSpec().replaysAll()
+                && (run.lifecycle().failure().contains("the model is not deterministic")
+                        || run.lifecycle().firstSuspectTick().isPresent());
     }
 
     /** An audit may find the miscalculation first. The recomputation then fails, and its target starts another. */
@@ -206,15 +223,14 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         long signalsSent = signalsSentByTick.getOrDefault(firstTick - 1, 0L);
         for (TickSummary summary : run.progress().history().getRange(firstTick - 1, run.getCommittedTick())) {
             int tick = summary.tick();
-            if (hasMiscalculation && run.isInternal() && summary.digest() != workload.expectedDigests.get(tick)) {
+            boolean isExpected = summary.digest() == workload.expectedDigests.get(tick)
+                    && Arrays.equals(summary.counters(), workload.expectedCounters.get(tick));
+            if (hasMiscalculation && run.isInternal() && !isExpected) {
                 world.recordPath("observed: wrong recomputation", run.id());
                 wrongRecomputationIds.add(run.id());
                 return;
             }
-            world.checkInvariant(
-                    summary.digest() == workload.expectedDigests.get(tick)
-                            && Arrays.equals(summary.counters(), workload.expectedCounters.get(tick)),
-                    () -> "P1: tick " + tick + " differs from the reference");
+            world.checkInvariant(isExpected, () -> "P1: tick " + tick + " differs from the reference");
             world.checkInvariant(
                     tick < firstTick || summary.signalsApplied() == signalsSent,
                     () -> "P2: tick " + tick + " applied other signals than were sent");

@@ -3,15 +3,20 @@ package io.tickgraph.simulation;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Simulates a range of seeds on all cores, and counts the seeds that reach each fault and recovery path. */
 public record SeedSweep(Map<Long, Throwable> failures, Map<String, Long> seedCounts) {
     public static SeedSweep runSeeds(long firstSeed, long seedCount) {
+        return runSeeds(firstSeed, seedCount, Simulation::runSeed);
+    }
+
+    static SeedSweep runSeeds(long firstSeed, long seedCount, LongFunction<Simulation.Result> runSeed) {
         var sweep = new SeedSweep(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
         LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
             try {
-                Simulation.runSeed(seed)
+                runSeed.apply(seed)
                         .pathCounts()
                         .keySet()
                         .forEach(path -> sweep.seedCounts().merge(path, 1L, Long::sum));

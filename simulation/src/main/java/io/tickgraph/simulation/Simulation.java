@@ -6,7 +6,9 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -30,6 +32,18 @@ public final class Simulation {
 
     /** {@code mapVariant} replaces the variant of the workload that the seed draws. */
     static Result runSeed(long seed, IntUnaryOperator mapVariant) {
+        return runSeed(seed, mapVariant, false);
+    }
+
+    /**
+     * Adds one miscalculation to the faults of a negative seed. It may fail a run, like an irreproducible jar, but no wrong
+     * tick may be committed. Without it, the same seed checks that every run finishes.
+     */
+    static Result runSeedWithMiscalculation(long seed) {
+        return runSeed(seed, IntUnaryOperator.identity(), true);
+    }
+
+    private static Result runSeed(long seed, IntUnaryOperator mapVariant, boolean hasMiscalculation) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
@@ -54,14 +68,28 @@ public final class Simulation {
             }
             var faults = new FaultInjector(cluster, client);
             faults.start();
-            world.queue.runUntil(client::isFinished, world.drawNanos(5000, 40_000));
+            if (hasMiscalculation) {
+                world.queue.schedule(world.drawNanos(100, 5000), () -> miscalculateTick(cluster));
+            }
+            BooleanSupplier hasEnded = () -> client.isFinished() || cluster.checker.hasFailedOnDifference;
+            world.queue.runUntil(hasEnded, world.drawNanos(5000, 40_000));
             faults.stop();
             world.checkInvariant(
-                    world.queue.runUntil(client::isFinished, COMPLETION_TIMEOUT_NANOS),
+                    world.queue.runUntil(hasEnded, COMPLETION_TIMEOUT_NANOS),
                     () -> "Liveness: " + describeRuns(cluster.commitLog.getState()));
-            client.checkOutputs();
+            if (!cluster.checker.hasFailedOnDifference) {
+                client.checkOutputs();
+            }
             return new Result(world.getTraceHash(), world.queue.getEventCount(), world.pathCounts);
         }
+    }
+
+    private static void miscalculateTick(SimulatedCluster cluster) {
+        World world = cluster.world;
+        cluster.checker.hasMiscalculation = true;
+        cluster.engine.miscalculation = world.drawElement(List.of(TrackingEngine.Miscalculation.values()));
+        cluster.engine.miscalculatingShard = world.random.nextInt(cluster.workload.spec.getShardCount());
+        world.recordPath("fault: miscalculation of " + cluster.engine.miscalculation, "");
     }
 
     private static void addWorkers(SimulatedCluster cluster) {

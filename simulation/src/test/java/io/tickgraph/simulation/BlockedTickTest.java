@@ -2,7 +2,9 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
@@ -12,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that do not return from one tick. */
 class BlockedTickTest {
@@ -66,6 +69,36 @@ class BlockedTickTest {
     @Test
     void commitsNoMiscountedTickThatBlockedExecutorCannotVerify() {
         assertTrue(countUnverifiedMiscounts(false) > 0, "No seed needed a second execution to find the wrong count");
+    }
+
+    /** Each seed takes the first tick after which the executor blocks before its turn to verify. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void withholdsMiscountedTickWhileItsExecutorIsBlocked(long seed) {
+        for (int startTick = 10; startTick < 30; startTick++) {
+            try (var run = new ScriptedRun(seed, DENSE_VARIANT, 1)) {
+                TrackingEngine engine = run.cluster.engine;
+                run.runUntilTick(startTick);
+                engine.miscountingShard = 0;
+                run.runUntil("the wrong count", () -> engine.miscountingShard < 0);
+                int wrongTick = engine.miscountedTick;
+                blockTick(run, wrongTick + 1, true);
+                run.runUntil("a corruption event", () -> run.world.pathCounts.containsKey("event: CORRUPTION"));
+                if (engine.hasDetectedMiscount) {
+                    continue;
+                }
+
+                run.runFor(30 * SECOND_NANOS);
+                assertFalse(engine.hasDetectedMiscount);
+                assertTrue(run.getRun(1).getCommittedTick() < wrongTick);
+
+                unblockTasks(run);
+                run.finishRuns();
+                assertEquals(RunState.COMPLETED, run.getRun(1).lifecycle().getState());
+                return;
+            }
+        }
+        fail("The executor verified its state before every blocked tick");
     }
 
     /** A wrong count that left the executor would fail the run, as that of an irreproducible jar does. */

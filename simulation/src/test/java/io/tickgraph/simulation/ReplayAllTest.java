@@ -29,6 +29,15 @@ class ReplayAllTest {
         assertEquals(Map.of(), sweep.failures(), "Reproduce a seed with: simulation/run SEED 1 -Dtrace=true");
     }
 
+    @Test
+    void commitsNoMiscalculationUnderRandomFaults() {
+        int seedCount = Integer.getInteger("seedCount", SEED_COUNT);
+        SeedSweep sweep = SeedSweep.runSeeds(-seedCount, seedCount, Simulation::runSeedWithMiscalculation);
+
+        assertEquals(Map.of(), sweep.failures());
+        assertTrue(sweep.seedCounts().containsKey("observed: run failed on a difference"));
+    }
+
     /** While no executor starts, a second one can reserve the memory that its primary takes afterwards. */
     @Test
     void reportsNoStartFailureOfSecondExecutorWithoutMemory() {

@@ -123,6 +123,22 @@ class SingleDifferenceTest {
         }
     }
 
+    /** Every execution from {@code wrongTick} on differs from the committed tick. */
+    @ParameterizedTest(name = "wrongTick={0} replaysAll={1}")
+    @CsvSource({"1, false", "7, false", "11, false", "1, true", "7, true", "11, true"})
+    void marksExactlyTheFirstWrongTick(int wrongTick, boolean replaysAll) {
+        try (var script =
+                new ScriptedRun(1, Workload.getVariant(12, replaysAll), 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.finishRuns();
+            script.cluster.checker.isEnabled = false;
+            script.cluster.engine.firstIrreproducibleTick = wrongTick;
+            script.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, 11));
+            script.runFor(30 * SECOND_NANOS);
+
+            assertEquals(OptionalInt.of(wrongTick), script.getRun(1).lifecycle().firstSuspectTick());
+        }
+    }
+
     private static ScriptedRun startRun(long seed) {
         var script = new ScriptedRun(seed, WORKLOAD, 3, SimulatedCluster.AMPLE_MEMORY_BYTES);
         script.runUntilTick(10);
