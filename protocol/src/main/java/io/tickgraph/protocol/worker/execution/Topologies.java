@@ -9,6 +9,7 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.MappedFile;
 import io.tickgraph.storage.ResidentBlobs;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,9 @@ public final class Topologies {
 
     /** Has the blob store verify the shard's graph file, which it deletes and fetches again if it is corrupt. */
     void repairFile(int shard, UnreadableException failure) {
+        if (failure.getCause() instanceof NoSuchFileException && !isStored(shard)) {
+            return; // The blob store has deleted its copy while the load was queued.
+        }
         coordinator.reportCorruption(shard, -1, String.valueOf(failure.getMessage()));
         blobs.invalidateVerification(run.getTopology(shard));
         blobs.mapBlob(run.getTopology(shard), MappedFile::close, _ -> {});
