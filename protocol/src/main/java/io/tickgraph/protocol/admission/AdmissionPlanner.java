@@ -128,16 +128,19 @@ public final class AdmissionPlanner {
             return "Waiting for the runs ahead of it in the queue.";
         }
         Optional<String> shortage = reservations.describeShortage(run);
-        List<Command> suspensions = shortage.isEmpty() ? List.of() : preemption.findSuspensions(state, run);
+        Preemption rules = firstBlockedRunId == 0 ? preemption.withFirstRun(run) : preemption;
+        List<Command> suspensions = shortage.isEmpty() ? List.of() : rules.findSuspensions(state, run);
         if ((shortage.isEmpty() || !suspensions.isEmpty()) && startRun(run, suspensions)) {
             return STARTING_REASON;
         }
         blockedCountsByOwner.merge(owner, 1, Integer::sum);
         if (firstBlockedRunId == 0) {
             firstBlockedRunId = run.id();
-            isBackfillStopped = shortage.isPresent() && preemption.awaitsUnpreemptibleRuns(state, run);
+            isBackfillStopped = shortage.isPresent() && rules.awaitsUnpreemptibleRuns(state, run);
         }
-        return shortage.orElse("Waiting for another run to load its graph on the same workers.");
+        // A resource that pre-emption would free is not what the run waits for.
+        return shortage.flatMap(_ -> rules.describeRemainingShortage(state, run))
+                .orElse("Waiting for another run to load its graph on the same workers.");
     }
 
     private Optional<String> describePrerequisite(RunRecord run) {
@@ -159,15 +162,24 @@ public final class AdmissionPlanner {
     /** Returns false if the run must wait for a graph transfer. */
     private boolean startRun(RunRecord run, List<Command> suspensions) {
         var commands = new ArrayList<>(suspensions);
-        // Only a run that takes free capacity is backfilled. Otherwise runs could pre-empt each other in a cycle.
-        long overtakenRunId =
-                suspensions.isEmpty() && !run.submission().hasGoal(Submission.Goal.RECOVERY) ? firstBlockedRunId : 0;
+        ClusterState preempted = STATE_MACHINE.apply(state, new Command.Batch(suspensions));
+        // A run that pre-empts one of its own priority is not backfilled. Otherwise they could do so in a cycle.
+        boolean isBackfilled = !run.submission().hasGoal(Submission.Goal.RECOVERY)
+                && state.getLiveRuns().stream()
+                        .filter(other -> Preemption.comparePriorities(state, run, other) <= 0
+                                && !other.lifecycle().isPausedByUser())
+                        .allMatch(other -> other.lifecycle().suspension()
+                                == preempted
+                                        .findRun(other.id())
+                                        .orElseThrow()
+                                        .lifecycle()
+                                        .suspension());
+        long overtakenRunId = isBackfilled ? firstBlockedRunId : 0;
         commands.add(new Command.SetAdmission(
                 run.id(), run.ownership().epoch(), run.submission().admission().withOvertakenRunId(overtakenRunId)));
         if (run.lifecycle().isSuspended()) {
             commands.add(preemption.createSuspension(run, Lifecycle.Suspension.NONE, ""));
         } else {
-            ClusterState preempted = STATE_MACHINE.apply(state, new Command.Batch(suspensions));
             var remaining = new Reservations(capacity, preempted);
             List<String> fastestNames = poolSelector.selectPool(preempted, run);
             List<String> workerNames = remaining.extendPool(

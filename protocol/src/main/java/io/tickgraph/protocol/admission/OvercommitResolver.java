@@ -112,7 +112,9 @@ public final class OvercommitResolver {
                         // Its remaining executors are idle, and may have the memory that its own recovery lacks.
                         || (isStalled(run, Stall.Resource.REPLICA) && hasRecovery(run))
                         || (!run.lifecycle().phase().isTerminal()
-                                && (run.lifecycle().isPausedByUser() || Preemption.hasPrecedence(state, stalled, run))))
+                                && (run.lifecycle().isPausedByUser()
+                                        || Preemption.hasPrecedence(state, stalled, run)
+                                        || Preemption.isRecomputationOf(stalled, run))))
                 .findFirst()
                 .map(run -> {
                     timers.recordSuspension(stalled, run);

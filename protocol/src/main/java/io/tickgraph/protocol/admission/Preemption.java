@@ -14,10 +14,16 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** Finds the active runs whose suspension lets a waiting run start. */
-record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) {
+/**
+ * Finds the active runs whose suspension lets a waiting run start.
+ *
+ * @param firstRunId the run that no other in the queue precedes, except those that cannot start for another cause than a
+ *     shortage; or 0
+ */
+record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, long firstRunId) {
     /** A run keeps its reservation through a shorter stall, such as a restart of its workers. */
     static final long STALL_TIMEOUT_NANOS = 60 * SECOND_NANOS;
 
@@ -28,6 +34,22 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
     private static final long MAX_DISCARDED_EXECUTION_NANOS = 600 * SECOND_NANOS;
 
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
+
+    Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) {
+        this(capacity, timers, epochMillis, 0);
+    }
+
+    Preemption withFirstRun(RunRecord run) {
+        return new Preemption(capacity, timers, epochMillis, run.id());
+    }
+
+    /** Says which resource {@code run} would still lack after every suspension that it may cause. */
+    Optional<String> describeRemainingShortage(ClusterState state, RunRecord run) {
+        return describeShortageAfter(
+                state,
+                run,
+                mapDeepestSuspensions(state, run, listCandidates(state, run)).values());
+    }
 
     /** Returns a minimal list of suspensions after which {@code run} fits, or an empty list if there is none. */
     List<Command> findSuspensions(ClusterState state, RunRecord run) {
@@ -65,8 +87,9 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         return "Pre-empted for run " + state.getUserRun(run).id();
     }
 
-    private List<Command> findSuspensionsForReservation(ClusterState state, RunRecord run) {
-        List<RunRecord> candidates = state.getLiveRuns().stream()
+    /** Returns the runs that {@code run} may pre-empt, the least valuable first. */
+    private List<RunRecord> listCandidates(ClusterState state, RunRecord run) {
+        return state.getLiveRuns().stream()
                 .filter(other -> mayPreempt(state, run, other))
                 .sorted(Comparator.<RunRecord, Boolean>comparing(
                                 other -> other.lifecycle().getState() == RunState.RUNNING)
@@ -74,14 +97,23 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                                 other -> state.getLabels(other).priority().getRank())
                         .thenComparingLong(other -> -other.id()))
                 .toList();
-        String reason = formatReason(state, run);
+    }
+
+    private Map<Long, Command> mapDeepestSuspensions(ClusterState state, RunRecord run, List<RunRecord> candidates) {
         var suspensions = new TreeMap<Long, Command>();
         for (RunRecord other : candidates) {
             Lifecycle.Suspension level = mayDiscardReplicas(state, run, other)
                     ? Lifecycle.Suspension.REPLICAS
                     : Lifecycle.Suspension.EXECUTORS;
-            setSuspension(suspensions, other, level, reason);
+            setSuspension(suspensions, other, level, formatReason(state, run));
         }
+        return suspensions;
+    }
+
+    private List<Command> findSuspensionsForReservation(ClusterState state, RunRecord run) {
+        List<RunRecord> candidates = listCandidates(state, run);
+        Map<Long, Command> suspensions = mapDeepestSuspensions(state, run, candidates);
+        String reason = formatReason(state, run);
         if (suspensions.isEmpty() || !fitsAfter(state, run, suspensions.values())) {
             return List.of();
         }
@@ -106,7 +138,8 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                         && state.getUserRun(other).id() != state.getUserRun(run).id())
                 .filter(other -> other.lifecycle().phase().isTerminal()
                         ? other.lifecycle().isActive()
-                        : wasOvertaken(state, run, other) && !isCheapToRecompute(other))
+                        : (wasOvertaken(state, run, other) || wasBackfilledAfterFirstRun(run, other))
+                                && !isCheapToRecompute(other))
                 .<Command>map(other -> new Command.DeleteRun(other.id()))
                 .toList();
         ClusterState laterState = STATE_MACHINE.apply(state, new Command.Batch(deletions));
@@ -153,9 +186,37 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
                                 .isEmpty());
     }
 
+    /** The run that {@code other} has recorded may stay queued without being first, as when the workers cannot hold it. */
+    private boolean wasBackfilledAfterFirstRun(RunRecord run, RunRecord other) {
+        return run.id() == firstRunId
+                && run.id() < other.id()
+                && other.submission().admission().overtakenRunId() != 0
+                && !other.isInternal();
+    }
+
     /** A run whose stall has timed out would only stall again with the resources of {@code other}. */
     private boolean mayUsePrecedence(ClusterState state, RunRecord run, RunRecord other) {
-        return hasPrecedence(state, run, other) && !timers.history.hasTimedOut(run);
+        return (hasPrecedence(state, run, other)
+                        || (wasBackfilledAfterFirstRun(run, other) && comparePriorities(state, run, other) == 0))
+                && !timers.history.hasTimedOut(run);
+    }
+
+    /** Returns whether {@code run} is an export, a repair or a recovery of {@code other}. */
+    static boolean isRecomputationOf(RunRecord run, RunRecord other) {
+        return run.submission()
+                .recomputation()
+                .filter(purpose -> purpose.targetRunId() == other.id())
+                .isPresent();
+    }
+
+    /** An export or a repair that cannot fit beside its target would otherwise wait for the end of that run. */
+    private boolean isExcludedByTarget(ClusterState state, RunRecord run, RunRecord other) {
+        return isRecomputationOf(run, other)
+                && other.lifecycle().stall().isEmpty() // Its recovery comes first.
+                && !timers.history.hasTimedOut(run)
+                && new Reservations(capacity, state, List.of(other))
+                        .describeShortage(run)
+                        .isPresent();
     }
 
     private void setSuspension(
@@ -168,9 +229,12 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
     }
 
     private boolean fitsAfter(ClusterState state, RunRecord run, Collection<Command> suspensions) {
+        return describeShortageAfter(state, run, suspensions).isEmpty();
+    }
+
+    private Optional<String> describeShortageAfter(ClusterState state, RunRecord run, Collection<Command> suspensions) {
         return new Reservations(capacity, STATE_MACHINE.apply(state, new Command.Batch(List.copyOf(suspensions))))
-                .describeShortage(run)
-                .isEmpty();
+                .describeShortage(run);
     }
 
     private boolean mayPreempt(ClusterState state, RunRecord run, RunRecord other) {
@@ -178,12 +242,12 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         if ((other.lifecycle().phase().isTerminal() && other.lifecycle().stall().isEmpty()) || other.id() == run.id()) {
             return false;
         }
-        boolean isRecoveryOfOther = run.submission().hasGoal(Submission.Goal.RECOVERY)
-                && state.findTarget(run).orElseThrow().id() == other.id();
+        boolean isRecoveryOfOther = run.submission().hasGoal(Submission.Goal.RECOVERY) && isRecomputationOf(run, other);
         return mayUsePrecedence(state, run, other)
                 || other.lifecycle().isPausedByUser()
                 || timers.isStalledFor(other, isRecoveryOfOther ? 0 : STALL_TIMEOUT_NANOS)
                 || isOversized(other)
+                || isExcludedByTarget(state, run, other)
                 || yieldsExcessDisk(run, other);
     }
 

@@ -81,6 +81,7 @@ final class Reservations {
     /**
      * Returns on how many of {@code machineCount} machines the unreserved memory can hold the processes of the model jar of
      * {@code run}, which has no reservation here. It is at least the number for which {@link #describeShortage} checks.
+     * Further machines only gain speed, so they must leave the memory with which another jar can start.
      */
     int limitMachineCount(RunRecord run, int machineCount) {
         if (run.getSpec().modelJar().isEmpty()) {
@@ -89,7 +90,8 @@ final class Reservations {
         int count = machineCount;
         for (int minCount = getMinMachineCount(run); count > minCount; count--) {
             long memoryBytes = capacity.getMemoryDemand(run, count);
-            if (memoryBytes <= getAvailableMemoryBytes(run, memoryBytes)) {
+            long spareBytes = minCount * ClusterCapacity.JAR_PROCESS_BYTES;
+            if (memoryBytes + spareBytes <= getAvailableMemoryBytes(run, memoryBytes)) {
                 break;
             }
         }

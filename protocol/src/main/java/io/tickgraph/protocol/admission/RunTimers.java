@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The soft state of admission: how long each run has been stalled, and when one was last suspended for another's stall. */
@@ -29,6 +30,8 @@ public final class RunTimers {
     private final Map<Long, Long> snapshotDeadlinesByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
     private OptionalLong evictionNanos = OptionalLong.empty();
+    private Map<Long, Integer> committedTicksByRun = Map.of();
+    private OptionalLong lastCommitNanos = OptionalLong.empty();
     private long nowNanos;
 
     public void advanceTime(ClusterState state, long newNanos) {
@@ -38,9 +41,12 @@ public final class RunTimers {
                 .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
         suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
         history.removeObsoleteEntries(state);
+        history.expireTimeouts(state, nowNanos, recordCommits(state));
+        boolean isClusterStalled = lastCommitNanos.isEmpty()
+                || nowNanos - lastCommitNanos.getAsLong() > Preemption.STALL_TIMEOUT_NANOS / 2;
         for (RunRecord run : state.runs()) {
             if (isStalledFor(run, Preemption.STALL_TIMEOUT_NANOS)) {
-                history.recordTimeout(state, run);
+                history.recordTimeout(state, run, nowNanos, isClusterStalled);
             }
             if (run.lifecycle().isLive()) {
                 snapshotDeadlinesByRun.merge(run.id(), nowNanos + REFERENCE_SCAN_NANOS, Math::max);
@@ -50,6 +56,22 @@ public final class RunTimers {
                     .ifPresent(purpose -> snapshotDeadlinesByRun.put(purpose.targetRunId(), nowNanos + DOWNLOAD_NANOS));
         }
         snapshotDeadlinesByRun.values().removeIf(deadlineNanos -> nowNanos - deadlineNanos > 0);
+    }
+
+    /** Restores the priority of the runs that were pre-empted while they lacked a graph file or jar, which now exists. */
+    public void retryRunsWithInputs(ClusterState state, Predicate<RunRecord> hasInputs) {
+        history.retryRunsWithInputs(state, hasInputs);
+    }
+
+    /** Returns whether a run has committed a tick since the previous call. */
+    private boolean recordCommits(ClusterState state) {
+        Map<Long, Integer> previous = committedTicksByRun;
+        committedTicksByRun =
+                state.getLiveRuns().stream().collect(Collectors.toMap(RunRecord::id, RunRecord::getCommittedTick));
+        boolean hasNewCommit = committedTicksByRun.entrySet().stream()
+                .anyMatch(entry -> entry.getValue() > previous.getOrDefault(entry.getKey(), Integer.MAX_VALUE));
+        lastCommitNanos = hasNewCommit ? OptionalLong.of(nowNanos) : lastCommitNanos;
+        return hasNewCommit;
     }
 
     void recordEviction() {

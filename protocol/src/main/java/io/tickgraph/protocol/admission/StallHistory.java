@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.admission;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
@@ -12,13 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Records what has failed to end a run's stall, so that the scheduler does not repeat it. Estimates cannot
- * predict every stall. A run's entry lasts until it commits, a competitor ends, or the workers change. Soft state.
+ * predict every stall. A run's entry lasts until it commits, a competitor ends, or the workers change. Its timeout also ends
+ * with the stall itself. A suspended run cannot observe that, so it is retried. Soft state.
  */
 final class StallHistory {
+    /** Until the first retry without a sign that the cause has ended. It doubles, since a retry in vain delays other runs. */
+    private static final long RETRY_DELAY_NANOS = 300 * SECOND_NANOS;
+
     private final Map<Long, Entry> entriesByRun = new HashMap<>();
     private Set<NodeIdentity> workers = Set.of();
 
@@ -28,6 +35,21 @@ final class StallHistory {
 
         /** The other runs that have held the resource ever since the stall timed out. Absent before the timeout. */
         Optional<Set<Long>> competitorIds = Optional.empty();
+
+        Stall.Resource resource = Stall.Resource.MEMORY;
+
+        /** The run's epoch and the time when its timeout was last recorded. */
+        int epoch;
+
+        long timeoutNanos;
+
+        /** Whether no other run committed during the stall either. */
+        boolean wasClusterStalled;
+
+        long retryDelayNanos = RETRY_DELAY_NANOS;
+
+        /** A sign that the cause has ended may be false, and therefore counts once. */
+        boolean hasRetriedEarly;
 
         Entry(int committedTick) {
             this.committedTick = committedTick;
@@ -47,8 +69,48 @@ final class StallHistory {
         entriesByRun.entrySet().removeIf(pair -> !isCurrent(state, pair.getKey(), pair.getValue()));
     }
 
+    /** Ends the timeouts of the runs that are no longer stalled, or due for a retry. {@code hasNewCommit} is that of any run. */
+    void expireTimeouts(ClusterState state, long nowNanos, boolean hasNewCommit) {
+        for (RunRecord run : listTimedOutRuns(state)) {
+            Entry entry = getOrCreateEntry(run);
+            if (run.lifecycle().stall().isEmpty() && run.ownership().epoch() == entry.epoch) {
+                entry.competitorIds = Optional.empty();
+            } else if (run.lifecycle().isSuspended() && nowNanos - entry.timeoutNanos >= entry.retryDelayNanos) {
+                entry.competitorIds = Optional.empty();
+                entry.retryDelayNanos *= 2;
+            } else if (hasNewCommit
+                    && entry.wasClusterStalled
+                    && (entry.resource == Stall.Resource.DISK || entry.resource == Stall.Resource.MACHINE)) {
+                retryEarly(run, entry);
+            }
+        }
+    }
+
+    void retryRunsWithInputs(ClusterState state, Predicate<RunRecord> hasInputs) {
+        for (RunRecord run : listTimedOutRuns(state)) {
+            Entry entry = getOrCreateEntry(run);
+            if (entry.resource == Stall.Resource.INPUT && hasInputs.test(run)) {
+                retryEarly(run, entry);
+            }
+        }
+    }
+
+    private static void retryEarly(RunRecord run, Entry entry) {
+        if (run.lifecycle().isSuspended() && !entry.hasRetriedEarly) {
+            entry.hasRetriedEarly = true;
+            entry.competitorIds = Optional.empty();
+        }
+    }
+
+    private List<RunRecord> listTimedOutRuns(ClusterState state) {
+        return entriesByRun.keySet().stream()
+                .flatMap(id -> state.findRun(id).stream())
+                .filter(this::hasTimedOut)
+                .toList();
+    }
+
     /** Records that the stall of {@code run} has outlasted the time for which it keeps its reservation. */
-    void recordTimeout(ClusterState state, RunRecord run) {
+    void recordTimeout(ClusterState state, RunRecord run, long nowNanos, boolean isClusterStalled) {
         Stall.Resource resource = run.lifecycle().stall().orElseThrow().resource();
         if (resource == Stall.Resource.REPLICA || resource == Stall.Resource.COMMIT_LOG) {
             return; // The cluster ends these stalls by itself, and the run must then have its priority.
@@ -63,6 +125,10 @@ final class StallHistory {
         Entry entry = getOrCreateEntry(run);
         entry.competitorIds.ifPresent(holderIds::retainAll);
         entry.competitorIds = Optional.of(holderIds);
+        entry.resource = resource;
+        entry.epoch = run.ownership().epoch();
+        entry.timeoutNanos = nowNanos;
+        entry.wasClusterStalled = isClusterStalled;
     }
 
     /** Returns all runs that have been suspended for {@code beneficiary}. */

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The leader's decisions about runs: when a queued run starts, and which coordinator drives a live one. */
 final class RunScheduler {
@@ -36,6 +37,9 @@ final class RunScheduler {
 
     /** Three seconds of calls to {@link #advanceTimers}, in which a starting worker connects to every coordinator. */
     private static final int WORKER_COUNT_SAMPLE_COUNT = 30;
+
+    /** Coordinators notice a lost worker at different times, and report that in their next heartbeats. */
+    private static final long CUT_OFF_TIMEOUT_NANOS = 500 * MILLISECOND_NANOS;
 
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
 
@@ -48,6 +52,9 @@ final class RunScheduler {
 
     /** The latest results of {@link #getMaxWorkerCount}, oldest first. */
     private final Deque<Integer> workerCountSamples = new ArrayDeque<>(List.of(0));
+
+    /** Since when the owner in each epoch has reached too few workers. */
+    private Map<RunEpoch, Long> cutOffNanosByEpoch = Map.of();
 
     private Map<Long, QueueEntry> queue = Map.of();
     private long queueNanos;
@@ -95,10 +102,18 @@ final class RunScheduler {
     /** Called periodically on every coordinator. */
     void advanceTimers(ClusterState state) {
         timers.advanceTime(state, services.environment().getNanos());
+        timers.retryRunsWithInputs(state, run -> hasInputs(state, run));
         workerCountSamples.addLast(getMaxWorkerCount());
         if (workerCountSamples.size() > WORKER_COUNT_SAMPLE_COUNT) {
             workerCountSamples.removeFirst();
         }
+    }
+
+    private boolean hasInputs(ClusterState state, RunRecord run) {
+        return Stream.concat(
+                        state.findGraph(run.getSpec().graphId()).orElseThrow().shards().stream(),
+                        run.getSpec().modelJar().stream())
+                .noneMatch(services.blobs()::isMissing);
     }
 
     /** Plans like the leader, without proposing. A recent result is reused if it has all queued runs. */
@@ -156,6 +171,9 @@ final class RunScheduler {
                         coordinator -> runCounts.getOrDefault(coordinator, 0))
                 .thenComparing(
                         coordinator -> services.commitLog().getLeaderName().equals(Optional.of(coordinator.name())));
+        long nowNanos = services.environment().getNanos();
+        Map<RunEpoch, Long> previousNanosByEpoch = cutOffNanosByEpoch;
+        cutOffNanosByEpoch = new HashMap<>();
         for (RunRecord run : state.getLiveRuns()) {
             // An owner that is cut off from workers which another coordinator reaches loses the run.
             int minWorkerCount = run.lifecycle().stall().isPresent()
@@ -164,9 +182,13 @@ final class RunScheduler {
             Optional<ClusterMessage.CoordinatorHeartbeat> ownerHeartbeat = heartbeats.stream()
                     .filter(heartbeat -> run.ownership().coordinator().equals(Optional.of(heartbeat.coordinator())))
                     .findAny();
-            boolean hasOwner =
-                    ownerHeartbeat.isPresent() && ownerHeartbeat.get().liveWorkerCount() >= minWorkerCount;
             var epoch = new RunEpoch(run.id(), run.ownership().epoch());
+            boolean hasOwner = ownerHeartbeat.isPresent();
+            if (hasOwner && ownerHeartbeat.get().liveWorkerCount() < minWorkerCount) {
+                long cutOffNanos = previousNanosByEpoch.getOrDefault(epoch, nowNanos);
+                cutOffNanosByEpoch.put(epoch, cutOffNanos);
+                hasOwner = nowNanos - cutOffNanos < CUT_OFF_TIMEOUT_NANOS;
+            }
             if (!hasOwner && !proposals.containsKey(epoch)) {
                 heartbeats.stream()
                         .filter(heartbeat -> heartbeat.liveWorkerCount()

@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One machine with 4 run slots, 100 MiB of memory and 1,000 MiB of disk. */
 class AdmissionTest {
@@ -586,6 +588,67 @@ class AdmissionTest {
     }
 
     @Test
+    void runRegainsItsPriorityWhenItsStallEnds() {
+        long highId = submitRun("", Priority.HIGH, 60, 0);
+        scheduleRuns();
+        fixture.applyCommand(new Command.SetPaused(highId, true));
+        stallRun(highId, Stall.Resource.MACHINE);
+        runSchedulerFor(70);
+        fixture.updateRun(highId, new RunChange.SetStall(Optional.empty()));
+        runSchedulerFor(1);
+        long lowId = submitRun("", Priority.LOW, 60, 0);
+        runSchedulerFor(1);
+        assertActiveRuns(lowId);
+        fixture.applyCommand(new Command.SetPaused(highId, false));
+        runSchedulerFor(1);
+        assertActiveRuns(highId);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK", "MACHINE"})
+    void preemptedRunIsRetriedOnceWhenAnotherRunCommitsAgain(Stall.Resource resource) {
+        long highId = submitRun("", Priority.HIGH, 60, 0);
+        long lowId = submitRun("", Priority.LOW, 60, 0);
+        for (int tick = 0; tick < 2; tick++) {
+            scheduleRuns();
+            stallRun(highId, resource);
+            runSchedulerFor(62);
+            assertActiveRuns(lowId);
+            fixture.updateRun(lowId, StateFixture.createCommit(tick, tick));
+            runSchedulerFor(1);
+            assertActiveRuns(tick == 0 ? highId : lowId);
+        }
+    }
+
+    @Test
+    void preemptedRunIsRetriedWhenItsInputsReturn() {
+        long highId = submitRun("", Priority.HIGH, 60, 0);
+        long lowId = submitRun("", Priority.LOW, 60, 0);
+        scheduleRuns();
+        stallRun(highId, Stall.Resource.INPUT);
+        runSchedulerFor(62);
+        for (boolean hasInputs : List.of(false, true)) {
+            timers.retryRunsWithInputs(fixture.state, _ -> hasInputs);
+            scheduleRuns();
+            assertActiveRuns(hasInputs ? highId : lowId);
+        }
+    }
+
+    @Test
+    void preemptedRunIsRetriedAfterADelayThatDoubles() {
+        long highId = submitRun("", Priority.HIGH, 60, 0);
+        long lowId = submitRun("", Priority.LOW, 60, 0);
+        scheduleRuns();
+        for (int delaySeconds : List.of(300, 600)) {
+            stallRun(highId, Stall.Resource.MEMORY);
+            runSchedulerFor(60 + delaySeconds - 5);
+            assertActiveRuns(lowId);
+            runSchedulerFor(10);
+            assertActiveRuns(highId);
+        }
+    }
+
+    @Test
     void helpsTheSecondStalledRunIfTheFirstCannotBeHelped() {
         long firstId = submitRun("", Priority.HIGH, 1, 0);
         scheduleRuns();
@@ -627,6 +690,88 @@ class AdmissionTest {
             scheduleRuns();
             assertActiveRuns(2, smallId);
         }
+    }
+
+    @Test
+    void backfilledRunYieldsToTheFirstRunIfTheOvertakenOneStaysQueued() {
+        submitRun(50);
+        long overtakenId = submitRun(70);
+        long largeId = submitRun(70);
+        submitRun(30);
+        scheduleRuns();
+        assertActiveRuns(1, 4);
+        fixture.applyCommand(new Command.SetPriority(overtakenId, Priority.LOW));
+        fixture.applyCommand(new Command.DeleteRun(1));
+        scheduleRuns();
+        assertActiveRuns(largeId);
+    }
+
+    @Test
+    void runThatPreemptedALowerPriorityYieldsToTheRunThatItOvertook() {
+        submitRun(50);
+        submitRun("", Priority.LOW, 30, 0);
+        scheduleRuns();
+        long largeId = submitRun(80);
+        long smallId = submitRun(20);
+        scheduleRuns();
+        assertActiveRuns(1, smallId);
+        fixture.applyCommand(new Command.DeleteRun(1));
+        scheduleRuns();
+        assertActiveRuns(largeId);
+    }
+
+    @Test
+    void namesTheResourceThatPreemptionWouldNotFree() {
+        submitRun(60);
+        IntStream.range(0, 3).forEach(_ -> submitRun("", Priority.LOW, 1, 0));
+        scheduleRuns();
+        long waitingId = submitRun(60);
+        assertReason(scheduleRuns(), waitingId, "memory: the run needs 60 MiB, and 25 MiB");
+        assertActiveRuns(1, 2, 3, 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT", "OUTPUTS"})
+    void recomputationPreemptsATargetBesideWhichItCannotFit(Submission.Goal goal) {
+        long targetId = submitRun(60);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        fixture.applyCommand(new Command.Recompute(new Submission.Recomputation(targetId, goal, 0), 2));
+        runSchedulerFor(20);
+        assertActiveRuns(2);
+        assertEquals(Lifecycle.Suspension.EXECUTORS, getSuspension(targetId));
+        assertEquals(1, countPreemptions(targetId));
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertActiveRuns(targetId);
+    }
+
+    @Test
+    void exportWaitsForOtherRunsIfItFitsBesideItsTarget() {
+        long targetId = submitRun(40);
+        submitRun(40);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 2));
+        scheduleRuns();
+        assertActiveRuns(1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 60})
+    void exportThatAlwaysStallsPreemptsItsTargetOnce(int memoryMib) {
+        long targetId = submitRun(memoryMib);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 2));
+        for (int second = 0; second < 300; second++) {
+            runSchedulerFor(1);
+            if (fixture.getRun(2).lifecycle().isActive()) {
+                stallRun(2, Stall.Resource.MEMORY);
+            }
+        }
+        assertEquals(1, countPreemptions(targetId));
+        assertTrue(fixture.getRun(targetId).lifecycle().isActive());
     }
 
     /** The paused run's files must stay. They leave room for the other run's replica, but not for its reservation. */

@@ -20,12 +20,7 @@ class JarAdmissionTest {
     private static final long MIB = 1 << 20;
     private static final List<String> WORKER_NAMES =
             IntStream.range(0, 4).mapToObj(index -> "worker-" + index).toList();
-    private static final List<WorkerView> WORKERS = WORKER_NAMES.stream()
-            .map(name -> new WorkerView(
-                    new NodeIdentity(name, "machine-of-" + name, name, 1),
-                    true,
-                    new WorkerCapacity(2, 600 * MIB, 600 * MIB, MIB, 2048 * MIB, 1000 * MIB, 1, 0, List.of())))
-            .toList();
+    private static final List<WorkerView> WORKERS = createWorkers(4, 600 * MIB);
 
     private final StateFixture fixture = new StateFixture();
 
@@ -48,7 +43,33 @@ class JarAdmissionTest {
         assertEquals(4, AdmissionPlanner.limitMachineCount(fixture.state, WORKERS, fixture.getRun(2), 4));
     }
 
+    /** The processes of one jar on all five machines would leave 630 MiB of the 770 that the second needs. */
+    @Test
+    void furtherMachinesOfAJarLeaveMemoryForAnother() {
+        List<WorkerView> workers = createWorkers(5, 450 * MIB);
+        submitJarRuns(2, workers);
+
+        assertEquals(WORKER_NAMES, fixture.getRun(1).activity().workerNames());
+        assertEquals(WORKER_NAMES.subList(0, 3), fixture.getRun(2).activity().workerNames());
+    }
+
+    private static List<WorkerView> createWorkers(int machineCount, long memoryBytes) {
+        return IntStream.range(0, machineCount)
+                .mapToObj(index -> "worker-" + index)
+                .map(name -> new WorkerView(
+                        new NodeIdentity(name, "machine-of-" + name, name, 1),
+                        true,
+                        new WorkerCapacity(2, memoryBytes, memoryBytes, MIB, 2048 * MIB, 1000 * MIB, 1, 0, List.of())))
+                .toList();
+    }
+
     private void submitJarRuns(int runCount) {
+        submitJarRuns(runCount, WORKERS);
+    }
+
+    private void submitJarRuns(int runCount, List<WorkerView> workers) {
+        List<String> names =
+                workers.stream().map(worker -> worker.identity().name()).toList();
         var spec = new RunSpec(
                 "graph",
                 "{}",
@@ -65,7 +86,7 @@ class JarAdmissionTest {
         }
         var timers = new RunTimers();
         timers.advanceTime(fixture.state, 0);
-        AdmissionPlanner.planAdmissions(fixture.state, WORKERS, timers, (_, _) -> WORKER_NAMES, 0)
+        AdmissionPlanner.planAdmissions(fixture.state, workers, timers, (_, _) -> names, 0)
                 .commandsByRun()
                 .values()
                 .forEach(fixture::applyCommand);

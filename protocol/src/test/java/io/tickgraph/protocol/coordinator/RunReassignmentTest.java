@@ -41,11 +41,22 @@ class RunReassignmentTest {
     }
 
     @Test
-    void replacesOwnerAsSoonAsItLosesEstablishedWorker() {
+    void keepsOwnerThatNoticesALostWorkerFirst() {
+        for (int index = 0; index < 60; index++) {
+            advanceHeartbeatInterval(index < 30 ? 64 : 63, index < 33 ? 64 : 63);
+        }
+
+        assertEquals(List.of(), services.proposals);
+    }
+
+    @Test
+    void replacesOwnerHalfASecondAfterItLosesEstablishedWorker() {
         for (int index = 0; index < 30; index++) {
             advanceHeartbeatInterval(64, 64);
         }
-        advanceHeartbeatInterval(63, 64);
+        for (int index = 0; index <= 5; index++) {
+            advanceHeartbeatInterval(63, 64);
+        }
 
         var event = new RunEvent(
                 runServices.environment().getEpochMillis(),
