@@ -6,6 +6,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -27,6 +29,9 @@ import java.util.function.Function;
  */
 final class SimulatedProcess implements Environment {
     private static final int COMPUTE_THREAD_COUNT = 2;
+
+    /** The factor on the duration of a deprioritized run's compute tasks. */
+    private static final int DEPRIORITIZED_SLOWNESS = 9;
 
     final NodeIdentity identity;
     final Node node;
@@ -41,6 +46,7 @@ final class SimulatedProcess implements Environment {
     /** The callbacks of blocked tasks, and the tasks that wait for their threads. */
     private final List<Runnable> blockedEvents = new ArrayList<>();
 
+    private Set<Long> deprioritizedRunIds = Set.of();
     private boolean isPaused;
     private boolean isTerminated;
 
@@ -125,11 +131,16 @@ final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public void setDeprioritizedRuns(Set<Long> runIds) {
+        deprioritizedRunIds = runIds;
+    }
+
+    @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         boolean isCompute = lane == Lane.COMPUTE || lane == Lane.BACKGROUND_COMPUTE;
         long durationNanos = (long)
                 (isCompute
-                        ? host.computeSlowness * world.drawNanos(8, 30)
+                        ? computeSlowness(task) * world.drawNanos(8, 30)
                         : host.diskSlowness * world.drawNanos(0.1, 10));
         schedule(durationNanos / 2, () -> {
             if (Collections.frequency(blockedThreads, lane) >= COMPUTE_THREAD_COUNT) {
@@ -156,6 +167,15 @@ final class SimulatedProcess implements Environment {
                 schedule(durationNanos / 2, callback);
             }
         });
+    }
+
+    private double computeSlowness(Callable<?> task) {
+        if (task instanceof CpuShare.Task<?> sharedTask
+                && deprioritizedRunIds.contains(sharedTask.share().getRunId())) {
+            world.recordPath("observed: deprioritized task", host.name);
+            return DEPRIORITIZED_SLOWNESS * host.computeSlowness;
+        }
+        return host.computeSlowness;
     }
 
     private void resumeUntilFinished(SuspendableTask task) {

@@ -154,10 +154,36 @@ class QueueSimulationTest {
         }
     }
 
+    /** The first run has the priority and the memory estimate that deprioritize the others. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateDeprioritizedSeeds")
+    void completesDeprioritizedRunsUnderFaults(int seed) {
+        Workload workload = Workload.getVariant(SIX_SHARD_VARIANTS.get(seed % SIX_SHARD_VARIANTS.size()));
+        try (var ensemble = new EnsembleSimulation(seed, workload, MACHINE_COUNT, 4L << 30)) {
+            var memoryBytes = new long[workload.spec.getShardCount()];
+            Arrays.fill(memoryBytes, 256L << 20);
+            submitRun(ensemble.cluster, replaceMemoryBytes(workload.spec, memoryBytes), Priority.HIGH);
+            submitRun(ensemble, Priority.NORMAL);
+            ensemble.runUntil(
+                    "a deprioritized task",
+                    _ -> ensemble.cluster.world.pathCounts.containsKey("observed: deprioritized task"));
+            ensemble.injectFaults(12 * SECOND_NANOS);
+            ensemble.finishRuns();
+            ensemble.getState()
+                    .runs()
+                    .forEach(run ->
+                            assertEquals(RunState.COMPLETED, run.lifecycle().phase()));
+        }
+    }
+
     /** The sums that admission compares fit, but five shards need more than half of a machine each, and there are four. */
     private static RunSpec createUnplaceableSpec(RunSpec spec, long machineBytes) {
         var memoryBytes = new long[spec.getShardCount()];
         Arrays.setAll(memoryBytes, shard -> shard <= MACHINE_COUNT ? machineBytes * 11 / 20 : 1);
+        return replaceMemoryBytes(spec, memoryBytes);
+    }
+
+    private static RunSpec replaceMemoryBytes(RunSpec spec, long[] memoryBytes) {
         return new RunSpec(
                 spec.graphId(),
                 spec.scenarioJson(),
@@ -176,6 +202,10 @@ class QueueSimulationTest {
 
     static IntStream generateUnplaceableSeeds() {
         return IntStream.range(0, Integer.getInteger("unplaceableSeedCount", 3));
+    }
+
+    static IntStream generateDeprioritizedSeeds() {
+        return IntStream.range(0, Integer.getInteger("deprioritizedSeedCount", 4));
     }
 
     static IntStream generateSeeds() {
