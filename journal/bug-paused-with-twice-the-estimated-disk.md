@@ -8,8 +8,7 @@
 admission used the expected traffic.
 
 **Fix.** Placement takes its sizes from `DiskEstimate.estimateReplicaBytes`, which stays within the estimate, apart from a minimum
-of 1 MiB per log. Placement still gives each shard three replicas in turn, so a run whose estimate exceeds the disks may pause
-although two copies would fit.
+of 1 MiB per log. [Another fix](bug-two-copies-would-fit.md) covers a run whose estimate exceeds the disks.
 
 **Test.** `DiskEstimateTest.placementDemandsNoMoreThanTheEstimate`.
 

@@ -11,7 +11,7 @@ different times, so one briefly does. Every fault but a checksum's was a diverge
 
 **Fix.** Such shards are `waiting`. The events `reassignment` and `error` are new: a failover needs a coordinator without a
 heartbeat, and a divergence two results that differ. Both labels are shown and can be filtered. The needless reassignment itself
-remains; delaying it would also delay the escape from a real partition.
+was [fixed later](bug-k17-needless-recoveries.md).
 
 **Test.** `test_dashboard_values.py`, `RunReassignmentTest` and `TextIdCommandsTest`. The last two had expected the wrong types.
 

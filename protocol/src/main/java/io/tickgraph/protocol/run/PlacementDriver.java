@@ -14,6 +14,7 @@ import io.tickgraph.protocol.run.tick.Routing;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.BitSet;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class PlacementDriver {
     private final PlacementPublisher publisher;
     private final ActivityRecorder activity;
     private final StallMonitor stalls;
+    private final StrandedPrimaries strandedPrimaries = new StrandedPrimaries();
     private Optional<Round> lastRound = Optional.empty();
     private long nextMaintenanceNanos;
     private long nextExhaustiveNanos;
@@ -101,6 +103,7 @@ final class PlacementDriver {
     /** Returns the inputs of the next plan, unless the workers have yet to say what they hold. */
     Optional<Request> createRequest(Optional<Planner.Audit> audit, boolean mayBalance) {
         if (lastRound.isEmpty() && pool.awaitsWorkers()) {
+            stalls.recordAbsentHolders(pool.listShardsWithoutLiveHolders());
             return Optional.empty();
         }
         boolean wasStalled =
@@ -151,7 +154,7 @@ final class PlacementDriver {
         if (view.isRestarting(plan.placement())) {
             detector.renewLoadingTimeout();
         }
-        stalls.recordShortages(plan.shortages(), view.load()::getHeapBytes);
+        stalls.recordShortages(plan.shortages(), strandedPrimaries.findStall(), view.load()::getHeapBytes);
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
 
         if (activity.recordPromotions(
@@ -160,7 +163,7 @@ final class PlacementDriver {
         }
         if (nowNanos - nextMaintenanceNanos >= 0) {
             nextMaintenanceNanos = nowNanos + view.timing().maintenanceIntervalNanos();
-            pool.adjustPool(plan);
+            pool.adjustPool(plan, strandedPrimaries.hasStrandedPrimary());
         }
     }
 
@@ -171,8 +174,17 @@ final class PlacementDriver {
         }
         ClusterView view = lastRound.get().view();
         nextLayoutNanos = environment.getNanos() + view.timing().maintenanceIntervalNanos();
+        BitSet shards = pendingShards.get();
+        Lifecycle lifecycle = proposer.getRun().lifecycle();
+        strandedPrimaries.recordPlacement(
+                view,
+                getPlacement(),
+                window.getCompleted().tick(),
+                shards.isEmpty()
+                        && lastRound.get().plan().isOperational()
+                        && (lifecycle.acceptsCommits() || lifecycle.phase().isTerminal()));
         String waitReason = ActivityRecorder.describeWait(
-                view, getPlacement(), window.getCompleted().tick() + 1, pendingShards.get(), waitNanos);
+                view, getPlacement(), window.getCompleted().tick() + 1, shards, waitNanos);
         if (!waitReason.isEmpty()) {
             waitReason += poller.getWorkers().stream()
                     .filter(worker -> isAvailable(worker.getName())

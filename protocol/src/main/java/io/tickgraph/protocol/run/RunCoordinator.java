@@ -342,7 +342,7 @@ public final class RunCoordinator {
     private void applyPlan(PlacementDriver.Round round, long loopNanos) {
         long startNanos = scope.getNanos();
         placements.applyRound(round);
-        phase = round.plan().isOperational() && !stalls.isCommitLogFull() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
+        phase = round.plan().isOperational() && !stalls.blocksCommits() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
         if (spec.replaysAll()) {
             Placement placement = round.plan().placement();
             BitSet repeatedShards = placement.findUnaccompaniedShards();

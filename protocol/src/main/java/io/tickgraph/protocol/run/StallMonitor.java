@@ -43,6 +43,7 @@ final class StallMonitor {
     private long nextCommandNanos;
     private long nextSizeCheckNanos;
     private boolean exceedsSizeLimit;
+    private boolean hasStorageStall;
 
     StallMonitor(RunServices services, RunUpdateProposer proposer) {
         this.services = services;
@@ -59,8 +60,13 @@ final class StallMonitor {
         return reported.isPresent() ? environment.getNanos() - lastHealthyNanos : 0;
     }
 
+    /** Returns whether a shortage that the plan does not show stops the run. */
+    boolean blocksCommits() {
+        return hasStorageStall || isCommitLogFull();
+    }
+
     /** Returns whether the run must commit no further tick until its summaries have left the commit log. */
-    boolean isCommitLogFull() {
+    private boolean isCommitLogFull() {
         RunRecord run = proposer.getRun();
         if (environment.getNanos() - nextSizeCheckNanos >= 0) {
             nextSizeCheckNanos = environment.getNanos() + SECOND_NANOS / 2;
@@ -73,18 +79,33 @@ final class StallMonitor {
                 && run.getCommittedTick() < proposer.getRun().getSpec().finalTick();
     }
 
-    /** Records the shards that lack each resource now. */
-    void recordShortages(Map<Stall.Resource, List<Integer>> planned, ToLongFunction<Integer> heapBytesOfShard) {
+    /** Records the shards whose holders are absent while the first plan waits for them. Only a plan ends that stall. */
+    void recordAbsentHolders(List<Integer> shards) {
+        if (!shards.isEmpty() && !proposer.getRun().lifecycle().isSuspended() && hasStallDelayElapsed()) {
+            reportStall(Optional.of(
+                    new Stall(Stall.Resource.MACHINE, describeShortage(Stall.Resource.MACHINE, shards, _ -> 0))));
+        }
+    }
+
+    /**
+     * Records the shards that lack each resource now.
+     *
+     * @param storageStall applies if no shard does
+     */
+    void recordShortages(
+            Map<Stall.Resource, List<Integer>> planned,
+            Optional<Stall> storageStall,
+            ToLongFunction<Integer> heapBytesOfShard) {
+        hasStorageStall = storageStall.isPresent();
         var shortages = new TreeMap<>(planned);
         if (isCommitLogFull()) {
             shortages.put(Stall.Resource.COMMIT_LOG, List.of());
         }
         long nowNanos = environment.getNanos();
         if (shortages.isEmpty()) {
-            lastHealthyNanos = nowNanos;
-            reportStall(Optional.empty());
-        } else if (nowNanos - lastHealthyNanos
-                >= environment.getSettings().run().stallDelayNanos()) {
+            lastHealthyNanos = storageStall.isEmpty() ? nowNanos : lastHealthyNanos;
+            reportStall(storageStall);
+        } else if (hasStallDelayElapsed()) {
             String reason = shortages.entrySet().stream()
                     .map(entry -> describeShortage(entry.getKey(), entry.getValue(), heapBytesOfShard))
                     .collect(Collectors.joining(" "));
@@ -106,6 +127,11 @@ final class StallMonitor {
                         .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
             }
         }
+    }
+
+    private boolean hasStallDelayElapsed() {
+        return environment.getNanos() - lastHealthyNanos
+                >= environment.getSettings().run().stallDelayNanos();
     }
 
     private void checkRecomputation(int shard) {

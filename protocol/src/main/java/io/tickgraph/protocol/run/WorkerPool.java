@@ -19,7 +19,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decides which of the cluster's workers the run polls and uses. */
@@ -85,7 +87,6 @@ final class WorkerPool {
      * no tick can be committed before further holders are back.
      */
     private boolean awaitsRestartingHolders(long nowNanos) {
-        RunRecord run = proposer.getRun();
         List<String> availableNames = poller.getWorkers().stream()
                 .map(WorkerReports::getName)
                 .filter(name -> detector.getHealth(name).isAvailable())
@@ -95,13 +96,25 @@ final class WorkerPool {
                 .reduce(nowNanos - startNanos, Math::min);
         return nanosSinceArrival < timing.discoveryNanos()
                 && findWorkersWithExecutors().findAny().isEmpty()
-                && run.activity().shards().stream()
-                        .anyMatch(shard -> shard.replicas().stream()
-                                        .filter(availableNames::contains)
-                                        .count()
-                                < Math.min(
-                                        shard.replicas().size(),
-                                        run.submission().getRequiredCopyCount()));
+                && !listShardsWithoutHolders(availableNames::contains).isEmpty();
+    }
+
+    /** Returns the shards of which too few recorded holders send heartbeats for a commit. */
+    List<Integer> listShardsWithoutLiveHolders() {
+        return listShardsWithoutHolders(name ->
+                services.directory().findWorker(name).filter(WorkerView::isLive).isPresent());
+    }
+
+    private List<Integer> listShardsWithoutHolders(Predicate<String> isCounted) {
+        RunRecord run = proposer.getRun();
+        return IntStream.range(0, run.activity().shards().size())
+                .filter(shard -> {
+                    List<String> names = run.activity().shards().get(shard).replicas();
+                    return names.stream().filter(isCounted).count()
+                            < Math.min(names.size(), run.submission().getRequiredCopyCount());
+                })
+                .boxed()
+                .toList();
     }
 
     /** Returns whether to wait for workers that have sent heartbeats but not answered a poll. */
@@ -129,7 +142,8 @@ final class WorkerPool {
     }
 
     /** Replaces expired workers, takes on new machines, and polls further workers while the pool does not suffice. */
-    void adjustPool(Planner.Plan plan) {
+    void adjustPool(Planner.Plan plan, boolean hasStrandedPrimary) {
+        boolean hasShortage = hasStrandedPrimary || !plan.shortages().isEmpty();
         long nowNanos = services.environment().getNanos();
         poolNames.removeIf(name -> isExpired(name, nowNanos));
         poolNames.forEach(poller::addWorker);
@@ -142,12 +156,12 @@ final class WorkerPool {
             extendPool();
             poolNames.forEach(poller::addWorker);
         }
-        if (!plan.shortages().isEmpty() || plan.isUnderReplicated()) {
+        if (hasShortage || plan.isUnderReplicated()) {
             lastShortageNanos = nowNanos;
             // Any worker may have a missing replica, memory or disk, but only a further machine adds a copy.
             Set<String> excludedMachines = poller.getWorkers().stream()
-                    .filter(worker -> plan.shortages().isEmpty()
-                            && detector.getHealth(worker.getName()).isHealthy())
+                    .filter(worker ->
+                            !hasShortage && detector.getHealth(worker.getName()).isHealthy())
                     .map(worker -> worker.getIdentity().machine())
                     .collect(Collectors.toSet());
             createSelector()

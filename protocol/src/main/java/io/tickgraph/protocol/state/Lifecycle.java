@@ -55,7 +55,7 @@ public record Lifecycle(
         return !phase.isTerminal() && (isPausedByUser || stall.isPresent()) ? RunState.PAUSED : phase;
     }
 
-    /** Returns why the run has failed, is paused, or cannot store its last snapshot; otherwise an empty string. */
+    /** Returns why the run has failed or is paused; otherwise an empty string. */
     public String getReason() {
         if (hasFailure()) {
             return failure;
@@ -63,9 +63,12 @@ public record Lifecycle(
         if (firstSuspectTick.isPresent()) {
             return "A recomputation of tick " + firstSuspectTick.getAsInt() + " differs from the committed result.";
         }
-        return isPausedByUser && !phase.isTerminal()
-                ? "Paused by the user"
-                : stall.map(Stall::reason).orElse("");
+        return phase.isTerminal() ? "" : isPausedByUser ? "Paused by the user" : getStallReason();
+    }
+
+    /** Returns the shortage that stops the run, or keeps an ended one from storing its results; otherwise an empty string. */
+    public String getStallReason() {
+        return stall.map(Stall::reason).orElse("");
     }
 
     /** Returns whether the run has, or should have, a coordinator. */

@@ -33,7 +33,7 @@ class PlanningRegressionTest {
         var pool = new WorkerPool(
                 runServices, createProposer(runId), services.createPoller(fixture, runId, detector), detector);
         services.sendHeartbeat(new NodeIdentity("second", "a", "second", 1));
-        pool.adjustPool(new Planner.Plan(Placement.createEmpty(1), Map.of(), true, false, new BitSet()));
+        pool.adjustPool(new Planner.Plan(Placement.createEmpty(1), Map.of(), true, false, new BitSet()), false);
         assertEquals(Set.of("first"), pool.getNames());
     }
 
@@ -44,7 +44,8 @@ class PlanningRegressionTest {
 
         fixture.updateRun(runId, new RunChange.SetStall(Optional.of(new Stall(Stall.Resource.INPUT, "reason"))));
 
-        assertEquals("reason", fixture.getRun(runId).lifecycle().getReason());
+        assertEquals("reason", fixture.getRun(runId).lifecycle().getStallReason());
+        assertEquals("", fixture.getRun(runId).lifecycle().getReason());
     }
 
     private RunUpdateProposer createProposer(long runId) {

@@ -46,7 +46,7 @@ final class ArchiveRoutes {
         }
         Lifecycle lifecycle = run.lifecycle();
         if (tick == run.getSpec().finalTick() && lifecycle.isLive() && lifecycle.getState() != RunState.PAUSED) {
-            return createPending(tick, -1, ""); // The run is storing its final state.
+            return createPending(tick, -1, lifecycle.getStallReason()); // The run is storing its final state.
         }
         ClusterState started = findRecomputation(state, run, tick).isPresent()
                 ? state

@@ -99,7 +99,10 @@ final class RunViews {
     /** Omits the position and the reason of a queued run. */
     static RunStatus describeRun(RunRecord run) {
         boolean isRunning = run.lifecycle().getState() == RunState.RUNNING;
-        String reason = run.lifecycle().getReason();
+        // The export that waits for a recomputation also waits for its final snapshot.
+        String reason = run.isInternal() && run.lifecycle().stall().isPresent()
+                ? run.lifecycle().getStallReason()
+                : run.lifecycle().getReason();
         return describeRun(run, isRunning && reason.isEmpty() ? run.activity().waitReason() : reason, -1);
     }
 

@@ -101,20 +101,36 @@ public final class FailureDetector {
         long timeoutNanos = getTimeoutNanos();
         suspicionNanos =
                 Math.max((double) timing.minSuspicionNanos(), Math.min(suspicionNanos * decay, (double) timeoutNanos));
-        entries.forEach((name, entry) -> {
+        for (Entry entry : entries.values()) {
             if (entry.unansweredNanos >= 0) {
                 // While this process is paused or busy, an answer may be waiting in its socket.
                 entry.unansweredNanos += Math.min(
                         elapsedNanos, 2 * environment.getSettings().run().stepIntervalNanos());
             }
+        }
+        boolean mayBeCutOff = mayBeCutOff(timeoutNanos);
+        entries.forEach((name, entry) -> {
             if (entry.unansweredNanos > timeoutNanos && entry.health.liveness() != Liveness.UNKNOWN) {
                 setLiveness(name, Liveness.FAILED, "it is silent");
-            } else if (entry.unansweredNanos >= (long) suspicionNanos
-                    && entry.health.liveness() == Liveness.RESPONSIVE
-                    && !isLoading) {
+            } else if (entry.health.liveness() == Liveness.RESPONSIVE
+                    && (mayBeCutOff
+                            ? entry.unansweredNanos >= 0
+                            : entry.unansweredNanos >= (long) suspicionNanos && !isLoading)) {
                 setLiveness(name, Liveness.SUSPECT, "its answer is overdue");
             }
         });
+    }
+
+    /**
+     * Returns whether a worker has just timed out while no other answers. All are then suspect, however high that threshold has
+     * grown, so that none takes over before it has answered again.
+     */
+    private boolean mayBeCutOff(long timeoutNanos) {
+        return entries.values().stream()
+                        .anyMatch(entry -> entry.health.isAvailable() && entry.unansweredNanos > timeoutNanos)
+                && entries.values().stream()
+                        .allMatch(entry ->
+                                !entry.health.isAvailable() || entry.unansweredNanos >= timing.minSuspicionNanos());
     }
 
     /**

@@ -66,7 +66,7 @@ public final class Planner {
     public static Plan planPlacement(ClusterView view, Placement previous, Options options) {
         var occupancy = new Occupancy(view, previous);
         return switch (view.requirements().suspension()) {
-            case NONE -> planExecution(view, previous, occupancy, options);
+            case NONE -> planWithinDisks(view, previous, occupancy, options);
             case EXECUTORS -> planStorage(view, occupancy);
             case REPLICAS ->
                 createSuspendedPlan(new Placement(previous.shards().stream()
@@ -76,14 +76,35 @@ public final class Planner {
         };
     }
 
-    private static Plan planExecution(ClusterView view, Placement previous, Occupancy occupancy, Options options) {
+    /**
+     * The third replicas of the first shards may leave the last shards too few. The first plan then has only the replicas
+     * that a commit needs, and later plans add those that fit.
+     */
+    private static Plan planWithinDisks(ClusterView view, Placement previous, Occupancy occupancy, Options options) {
+        Plan plan = planExecution(view, previous, occupancy, options, Integer.MAX_VALUE);
+        if (!plan.shortages().containsKey(Stall.Resource.DISK)
+                || previous.shards().stream()
+                        .anyMatch(assignment -> !assignment.members().isEmpty())) {
+            return plan;
+        }
+        Plan minimalPlan = planExecution(
+                view,
+                previous,
+                new Occupancy(view, previous),
+                options,
+                view.requirements().copyCount());
+        return minimalPlan.isOperational() ? minimalPlan : plan;
+    }
+
+    private static Plan planExecution(
+            ClusterView view, Placement previous, Occupancy occupancy, Options options, int maxMemberCount) {
         int[] examinedShards = ShardFilter.selectShards(view, occupancy, options);
         var shortages = new TreeMap<Integer, Stall.Resource>();
         var replicas = new ReplicaRule(view, occupancy);
         var primaries = new PrimaryRule(view, occupancy);
         boolean isUnderReplicated = false;
         for (int shard : examinedShards) {
-            occupancy.setAssignment(replicas.addMissingMembers(occupancy.getAssignment(shard)));
+            occupancy.setAssignment(replicas.addMissingMembers(occupancy.getAssignment(shard), maxMemberCount));
             isUnderReplicated |= replicas.isUnderReplicated(occupancy.getAssignment(shard));
             Outcome outcome = primaries.ensurePrimary(occupancy.getAssignment(shard));
             occupancy.setAssignment(replicas.releaseOrphanedReplicas(outcome.assignment()));

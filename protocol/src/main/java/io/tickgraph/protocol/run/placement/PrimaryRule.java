@@ -50,6 +50,9 @@ final class PrimaryRule {
         if (primary.isEmpty() && awaitsMoreHolders(shard, holders)) {
             return new Outcome(assignment);
         }
+        if (primary.filter(this::mayBeCutOffFromCoordinator).isPresent()) {
+            return new Outcome(assignment, Stall.Resource.MACHINE);
+        }
         ShardAssignment demoted = primary.map(worker -> assignment.withRole(
                         worker.name(),
                         worker.health().isAvailable() ? ReplicaRole.STORAGE : ReplicaRole.FORMER_PRIMARY,
@@ -142,6 +145,25 @@ final class PrimaryRule {
                 && primary.replicas().containsKey(shard)
                 && (view.blobs().topologyHolders().get(shard).isEmpty()
                         || view.blobs().isModelLost());
+    }
+
+    /**
+     * Returns whether all workers fell silent with {@code primary}, which the coordinator's own network explains better than their
+     * failure. TCP retransmits with an exponential backoff, so their answers can resume as far apart as the outage was long.
+     */
+    private boolean mayBeCutOffFromCoordinator(WorkerState primary) {
+        return primary.health().liveness() == WorkerHealth.Liveness.FAILED
+                && view.getWorkers().stream()
+                        .filter(worker -> worker.health().isAvailable()
+                                && !worker.health().isSuspect())
+                        .allMatch(worker -> {
+                            long outageNanos = worker.health().availabilityChangeNanos()
+                                    - primary.health().availabilityChangeNanos();
+                            long timeoutNanos = Math.min(
+                                    outageNanos + view.timing().repairDelayNanos(),
+                                    view.timing().discoveryNanos());
+                            return outageNanos > 0 && view.hasReturnedWithin(worker, timeoutNanos);
+                        });
     }
 
     /** After a restart of the whole cluster, the first workers to return would otherwise replay all heavy shards. */

@@ -60,9 +60,14 @@ final class ReplicaRule {
     }
 
     ShardAssignment addMissingMembers(ShardAssignment previous) {
+        return addMissingMembers(previous, Integer.MAX_VALUE);
+    }
+
+    ShardAssignment addMissingMembers(ShardAssignment previous, int maxMemberCount) {
         int shard = previous.shard();
         ShardAssignment assignment = removeUnconfirmedMembers(previous);
-        while (isUnderReplicated(assignment) || lacksRack(assignment)) {
+        while (assignment.members().size() < maxMemberCount
+                && (isUnderReplicated(assignment) || lacksRack(assignment))) {
             Predicate<ShardMember> isRetained = createRetentionTest(assignment);
             List<String> racks = listRacks(assignment, isRetained);
             boolean mayCopy = !awaitsReturningHolders(assignment);

@@ -40,6 +40,23 @@ class FailureDetectorTest {
         assertFalse(detector.getHealth("a").isAvailable());
     }
 
+    /** While a run loads, no silence alone makes a worker suspect. */
+    @Test
+    void suspectsAllSilentWorkersWhenTheFirstTimesOut() {
+        detector.recordPoll("a");
+        for (int step = 0; detector.getHealth("a").isAvailable(); step++) {
+            if (step == 8) {
+                List.of("b", "c").forEach(detector::recordPoll);
+            }
+            assertFalse(detector.hasSuspect());
+            services.nowNanos += STEP_NANOS;
+            detector.checkTimeouts(true, 0);
+        }
+
+        assertTrue(detector.getHealth("b").isSuspect());
+        assertTrue(detector.getHealth("c").isSuspect());
+    }
+
     @Test
     void raisesBothThresholdsAfterLateAnswer() {
         endLoading();

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class PlannerFixture {
     public long nowNanos;
     int requiredTick = COMMITTED_TICK;
     boolean isHeavy;
+    Map<Integer, BlobRef> snapshots = Map.of();
     Lifecycle.Suspension suspension = Lifecycle.Suspension.NONE;
     final Set<String> namesWithoutMemory = new HashSet<>();
     final Map<String, LoadEstimate.Speed> speeds = new HashMap<>();
@@ -79,7 +81,7 @@ public final class PlannerFixture {
                 List.of(new ClusterView.ShardView(size, COMMITTED_TICK, requiredTick, COMMITTED_TICK + 1)),
                 workers,
                 new LoadEstimate(unmeasured.shardNanos(), unmeasured.heapBytes(), speeds, 0, 0),
-                new ClusterView.Blobs(List.of(List.copyOf(replicas.keySet())), false, Map.of()));
+                new ClusterView.Blobs(List.of(List.copyOf(replicas.keySet())), false, snapshots));
     }
 
     public Planner.Plan planPlacement(Optional<Planner.Audit> audit) {

@@ -9,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,21 @@ class PlannerTest {
         assertTrue(fixture.planRoles().contains(measuredName + "=CANDIDATE"));
         fixture.setHealth("a", Liveness.FAILED);
         assertEquals(expectedRoles, fixture.planRoles());
+    }
+
+    @Test
+    void awaitsPrimaryAfterAnOutageOfAllWorkersBeforeItImportsASnapshot() {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.snapshots = Map.of(0, new BlobRef("1".repeat(64), 1));
+        fixture.setHealth("a", Liveness.FAILED);
+        fixture.nowNanos += 60 * SECOND_NANOS;
+        fixture.setHealth("b", Liveness.RESPONSIVE);
+        fixture.planRoles();
+        assertEquals("a", fixture.placement.getPrimaryName(0));
+
+        fixture.nowNanos += 5 * SECOND_NANOS;
+        fixture.planRoles();
+        assertEquals("b", fixture.placement.getPrimaryName(0));
     }
 
     @Test

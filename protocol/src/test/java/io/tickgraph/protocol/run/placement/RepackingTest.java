@@ -30,6 +30,7 @@ class RepackingTest {
     private final List<ShardSize> sizes = new ArrayList<>();
     private List<String> workerNames = List.of();
     private long workerMemoryBytes;
+    private long workerDiskBytes = 1L << 30;
     private boolean verifiesAll;
     private int committedTick = -1;
     private Placement placement = Placement.createEmpty(0);
@@ -63,6 +64,23 @@ class RepackingTest {
         List<String> primaryNames = listPrimaryNames();
         assertFalse(planUntilOperational());
         assertEquals(primaryNames, listPrimaryNames());
+    }
+
+    /** A replica takes 1,000 bytes, and its replacement needs as many. */
+    @Test
+    void placesTwoReplicasOfEveryShardBeforeAnyThird() {
+        workerNames = List.of("a", "b", "c");
+        workerMemoryBytes = 100;
+        workerDiskBytes = 11_000;
+        addShards(12, 1);
+        placement = Placement.createEmpty(12);
+        assertTrue(planUntilOperational(), placement.toString());
+        assertTrue(planUntilOperational(), placement.toString());
+        assertEquals(
+                30,
+                placement.shards().stream()
+                        .mapToInt(assignment -> assignment.members().size())
+                        .sum());
     }
 
     /** Each worker executes 36 of its 78 bytes. Shard 0 has replicas, but no primary. */
@@ -134,7 +152,7 @@ class RepackingTest {
             }
             var health = new WorkerHealth(WorkerHealth.Liveness.RESPONSIVE, 0, Set.of());
             var resources =
-                    new WorkerState.Resources(1, workerMemoryBytes, workerMemoryBytes, 1L << 30, 1L << 30, true);
+                    new WorkerState.Resources(1, workerMemoryBytes, workerMemoryBytes, 1L << 30, workerDiskBytes, true);
             workers.put(name, new WorkerState(name, name, "", true, health, resources, 1, replicas));
         }
         return new ClusterView(
