@@ -360,6 +360,7 @@ def test_run_list_describes_and_filters_runs(page: Page, cluster: Cluster, graph
         key: [variant],
         f"{key}=0.031": [variant],
         "model.transmissions[0].probability=0.031": [variant],
+        f"{key}=3.10E-2": [variant],
         closure: [fork],
         "model.interventions.0.factor=0.5": [fork],
         f"parent={parent.run_id}": [fork],

@@ -211,6 +211,11 @@ def test_fork_at_a_date_is_repeated_without_its_parent(cluster: Cluster, graph_d
         other_handle.fork_at_tick(date(2024, 1, 2), request_id="another fork")
 
 
+def test_names_override_that_exceeds_a_command_line(cluster: Cluster, graph_directory: Path) -> None:
+    with pytest.raises(InvalidInputError, match=r"--set=model\.seeds\.0\.ids=.*scenario file"):
+        cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"model.seeds.0.ids": list(range(100_000))})
+
+
 def test_request_id_identifies_a_run(cluster: Cluster, graph_directory: Path) -> None:
     states = ["S", "E", "I", "R", "X é😀\\"]
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 1, "model.states": states}, request_id="a")

@@ -1,5 +1,6 @@
 """Runs the tickgraph command for the operations that involve its file formats."""
 
+import errno
 import os
 import re
 import shutil
@@ -8,6 +9,7 @@ import sys
 import tempfile
 import warnings
 from pathlib import Path
+from typing import IO
 
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
 
@@ -25,15 +27,7 @@ def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
     # A pipe for stdout could fill while this function waits for stderr.
     with (
         tempfile.TemporaryFile("w+", errors="replace") as output_file,
-        subprocess.Popen(
-            [find_launcher(), *arguments],
-            stdin=subprocess.DEVNULL,
-            stdout=output_file,
-            stderr=subprocess.PIPE,
-            env=create_environment(),
-            text=True,
-            errors="replace",
-        ) as process,
+        _start_process(arguments, output_file) as process,
     ):
         try:
             for line in process.stderr or ():
@@ -48,6 +42,27 @@ def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
         warn_about_missing_rows("".join(error_lines))
         output_file.seek(0)
         return output_file.read().strip()
+
+
+def _start_process(arguments: list[str], output_file: IO[str]) -> "subprocess.Popen[str]":
+    try:
+        return subprocess.Popen(
+            [find_launcher(), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=output_file,
+            stderr=subprocess.PIPE,
+            env=create_environment(),
+            text=True,
+            errors="replace",
+        )
+    except OSError as error:
+        if error.errno != errno.E2BIG:
+            raise
+        longest = max(arguments, key=len)
+        raise InvalidInputError(
+            f"The argument {longest[:60]}... has {len(longest)} characters, too many for a command line."
+            " Put the value into the scenario file, or use submit_toml."
+        ) from None
 
 
 def warn_about_missing_rows(error_output: str) -> None:

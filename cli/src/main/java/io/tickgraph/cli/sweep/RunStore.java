@@ -1,7 +1,9 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.results.BuildInfo;
 import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.RunFile;
 import io.tickgraph.engine.results.TicksWriter;
@@ -43,7 +45,13 @@ final class RunStore {
 
     /** A run counts as missing if any of its files was altered or deleted, or if they are those of another run. */
     boolean isComplete(RunTask task, GraphManifest graph) throws IOException {
-        return ResultDirectory.hasCompleteResults(task.directory(), task.createProvenance(graph));
+        Provenance provenance = task.createProvenance(graph);
+        try {
+            return ResultDirectory.hasCompleteResults(task.directory(), provenance);
+        } catch (InvalidInputException damagedManifest) {
+            discardResults(Set.of(task.hash()));
+            return false;
+        }
     }
 
     /** Deletes the results of an incomplete task that a new execution would refuse to replace, and no other file. */

@@ -364,6 +364,8 @@ class SweepCommandTest {
         for (String run : runs) {
             runner.assertSameFiles("previous/" + run, "study/" + run, "manifest.json", "transitions.parquet");
         }
+        Files.writeString(study.resolve(runs.get(3), "manifest.json"), "{\"format_ver");
+        assertSweepReports("Executed 1 runs and reused 3", "study");
     }
 
     @Test

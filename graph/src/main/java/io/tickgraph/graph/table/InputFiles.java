@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the paths that a user gives to the part files of one table. */
 public final class InputFiles {
-    private static final Pattern COPY_SUFFIX = Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old)+$");
+    private static final Pattern COPY_SUFFIX = Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old|\\.csv|\\.parquet)+$");
 
     private static final String PART_SUFFIX = "\\.(\\d+)(\\.gz)?";
     private static final Pattern NUMBERED_PART = Pattern.compile("(.+)" + PART_SUFFIX);
@@ -132,22 +132,22 @@ public final class InputFiles {
         });
     }
 
-    /** Rejects the absolute {@code directory} if it is a Delta Lake table or a partition of one. */
+    /** Rejects the absolute {@code directory} if it is a Delta Lake or Hudi table, or a partition of one. */
     private static void checkOutsideDeltaTable(@Nullable Path directory) {
         if (directory == null) {
             return;
         }
-        if (Files.isDirectory(directory.resolve("_delta_log"))) {
-            throw new InvalidInputException(
-                    directory
-                            + " is a Delta Lake table, whose files include deleted and replaced rows. Export it as plain Parquet.");
+        boolean isHudi = Files.isDirectory(directory.resolve(".hoodie"));
+        if (isHudi || Files.isDirectory(directory.resolve("_delta_log"))) {
+            throw new InvalidInputException(directory + " is a " + (isHudi ? "Hudi" : "Delta Lake")
+                    + " table, whose files include deleted and replaced rows. Export it as plain Parquet.");
         }
         if (PartitionedTable.isPartitionDirectory(directory)) {
             checkOutsideDeltaTable(directory.getParent());
         }
     }
 
-    /** Rejects a backup or a compressed copy beside its original, which would repeat that part's rows. */
+    /** Rejects a backup, or a compressed or converted copy, beside its original, which would repeat that part's rows. */
     private static void checkNoCopies(List<Path> matches) {
         Map<String, Path> filesByOriginal = new HashMap<>();
         for (Path file : matches) {

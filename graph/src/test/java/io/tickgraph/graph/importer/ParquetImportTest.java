@@ -99,6 +99,13 @@ final class ParquetImportTest extends ImportFixture {
     }
 
     @Test
+    void rejectsHudiTable() throws IOException, SQLException {
+        writeParquet("table/1.parquet", "SELECT 1 AS src, 2 AS dst");
+        writeFile("table/.hoodie/hoodie.properties", "");
+        assertRejected(createOptions(directory.resolve("table")), "Hudi");
+    }
+
+    @Test
     void readsNamedRangeIndexOfPandas() throws IOException, SQLException {
         String options = "(KV_METADATA {pandas: '{\"index_columns\": [{\"kind\": \"range\", \"name\": \"source\","
                 + " \"start\": 5, \"stop\": 9, \"step\": 2}]}'})";

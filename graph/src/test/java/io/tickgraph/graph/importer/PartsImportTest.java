@@ -71,7 +71,7 @@ final class PartsImportTest extends ImportFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"part-0~", "part-0.gz", "part-0.bak"})
+    @ValueSource(strings = {"part-0~", "part-0.gz", "part-0.bak", "part-0.csv", "part-0.parquet"})
     void rejectsCopyOfAPart(String name) throws IOException {
         ImportOptions options = createParts("1,2\n");
         writeFile("parts/" + name, "1,2\n");

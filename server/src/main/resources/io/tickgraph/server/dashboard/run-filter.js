@@ -4,9 +4,15 @@ import { getElement } from "./dom.js";
 import { listStateLabels } from "./runs.js";
 import { findScenario, getScenarioName } from "./scenarios.js";
 
-/** Gives the equivalent spellings of a `--set` argument one form: without quotes, and with `a.0` for `a[0]`. */
+/** Gives the equivalent spellings of a `--set` argument one form: without quotes, with `a.0` for `a[0]`, and 0.5 for 5.0E-1. */
 function normalizeText(text) {
-  return `${text}`.toLowerCase().replace(/["']/g, "").replace(/(\w)\[(\d+)]/g, "$1.$2").replace(/\s+/g, " ").trim();
+  return `${text}`
+    .toLowerCase()
+    .replace(/["']/g, "")
+    .replace(/(\w)\[(\d+)]/g, "$1.$2")
+    .replace(/\s+/g, " ")
+    .trim()
+    .replace(/^(model\.[^=]+=)(-?\d+(?=[.e])(?:\.\d+)?(?:e[+-]?\d+)?)$/, (_, key, number) => `${key}${Number(number)}`);
 }
 
 /** Splits at spaces, except within quotes, brackets or braces. */
