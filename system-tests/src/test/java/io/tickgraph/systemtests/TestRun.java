@@ -97,7 +97,10 @@ record TestRun(TestCluster cluster, long id, Workload workload, Cli.Invocation c
                 .toList();
     }
 
-    /** Returns early in the interval between two automatic snapshots. One of the committed tick would replace every replica. */
+    /**
+     * Waits for the next automatic snapshot, and then for the commit of a later tick. A caller that kills the workers at once
+     * thus leaves no snapshot of the committed tick, from which the run could continue without any replica.
+     */
     void waitForCommitAfterSnapshot() throws Exception {
         int snapshotCount = listSnapshotTicks().size();
         int snapshotTick = Polling.waitUntil(

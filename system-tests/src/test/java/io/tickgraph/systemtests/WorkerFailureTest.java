@@ -7,6 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.ShardStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +119,25 @@ class WorkerFailureTest extends SystemTestBase {
         assertTrue(run.getEvents("resume").stream().anyMatch(event -> event.fromTick() == committedTick));
     }
 
+    @Test
+    void recomputesShardFromFirstTickAfterLossOfAllReplicasAndSnapshots() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        run.waitForNewCheckpoints();
+        cluster.killProcesses(cluster.listWorkers());
+        int committedTick = run.waitForState(RunState.PAUSED).committedTick();
+        cluster.killProcesses(cluster.listCoordinators());
+        for (String name : cluster.listProcesses()) {
+            deleteSnapshotBlobs(name);
+        }
+        for (String worker : cluster.listWorkers()) {
+            Directories.deleteTree(run.getReplicaDirectory(worker));
+        }
+
+        cluster.startProcesses(cluster.listProcesses());
+        assertEquals(committedTick, run.waitForPause("current replica").committedTick());
+        assertRunContinues(run);
+    }
+
     /** The disks hold the shard's graph file too, which leaves only the coordinator's copy. */
     @Test
     void recomputesShardAfterLossOfAllItsMachines() throws Exception {
@@ -149,6 +173,21 @@ class WorkerFailureTest extends SystemTestBase {
         run.waitForNewCheckpoints();
         restartWorkers();
         assertRunContinues(run);
+    }
+
+    private void deleteSnapshotBlobs(String processName) throws IOException {
+        for (Path blob : Directories.listTree(cluster.getDataDirectory(processName).resolve("store/blobs"))) {
+            if (Files.isRegularFile(blob) && isSnapshot(blob)) {
+                Files.delete(blob);
+            }
+        }
+    }
+
+    /** The magic number of a checkpoint file follows the header of its first block. */
+    private static boolean isSnapshot(Path blob) throws IOException {
+        try (InputStream input = Files.newInputStream(blob)) {
+            return new String(input.readNBytes(12), StandardCharsets.ISO_8859_1).endsWith("TGCP");
+        }
     }
 
     private void restartWorkers() throws Exception {
