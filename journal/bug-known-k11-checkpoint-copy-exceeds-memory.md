@@ -11,12 +11,15 @@ measurement the kernel had killed a worker at 7.9 GB.
 after that tick, judging by the last tick's number of writes. If that exceeds the capture's share of the free memory, which is at
 least 64 MiB, the tick waits while the write frees pages. The same case then peaked at 954 MiB.
 
-Blocking in the write barrier would be exact, but would hold a compute thread that other runs need. Cancelling the capture would
-let the log fill the disk. The estimate can be too low for one tick that writes far more than the one before, or for one slice of
-a replay. That is open, and no further fix was attempted.
+That estimate is too low for a tick that writes far more than the one before, and for a slice of a replay. So the write barrier
+enforces the share, plus 32 MiB: beyond it, it aborts the capture and frees its memory. The executor's next capture assumes that
+every tick rewrites everything, so it cannot be aborted, and the log cannot fill the disk.
 
-**Test** `CheckpointResourcesTest.executesTicksDuringCaptureOnlyIfOldValuesFit` and `CaptureTest.estimatesOldValuesOfNextTick`.
-`CaptureTest.estimatesOldValuesOfSuddenRewrite` is expected to fail.
+Blocking in the write barrier would hold a compute thread that other runs need. Always assuming the worst would stop a shard with
+few writes for most of each checkpoint, which is up to 47 s for 3 GB at the default budget.
+
+**Test** `CheckpointResourcesTest.executesTicksDuringCaptureOnlyIfOldValuesFit`, `CaptureTest.estimatesOldValuesOfNextTick` and
+`abortsCaptureAtSuddenRewriteAndAssumesOneForTheNext`.
 
 **Cost** On a worker with little free memory, the run slows down during each checkpoint. A model that rewrites its whole state in
-every tick stops until most of the checkpoint is written.
+every tick stops until most of the checkpoint is written. A requested snapshot that is aborted is recomputed when it is needed.

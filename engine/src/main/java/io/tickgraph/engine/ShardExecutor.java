@@ -55,9 +55,13 @@ public interface ShardExecutor extends AutoCloseable {
 
     /**
      * Returns the memory that the open capture may need for old values by the end of the next tick, if that tick writes no
-     * more values than the last one; or 0. It falls as the capture is written.
+     * more values than the last one; or 0. It falls as the capture is written. If the previous capture exceeded its
+     * limit, the tick is assumed to write every value.
      */
     long estimateCaptureBytes();
+
+    /** Aborts the open capture, if any, as soon as its old values exceed {@code limitBytes}. Ticks are unaffected. */
+    void limitCaptureBytes(long limitBytes);
 
     /** Loads a capture into a new executor. The capture may come from the parent of a forked run. */
     void restoreState(InputStream input) throws IOException;

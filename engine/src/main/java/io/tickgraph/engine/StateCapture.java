@@ -11,6 +11,7 @@ public interface StateCapture extends AutoCloseable {
      * content after it.
      *
      * @throws CorruptStateException if any captured value is corrupt; the output is then incomplete
+     * @throws CaptureLimitException if the capture was aborted
      */
     long writeTo(OutputStream output) throws IOException;
 

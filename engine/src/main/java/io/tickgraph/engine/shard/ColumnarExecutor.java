@@ -198,6 +198,11 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     @Override
+    public void limitCaptureBytes(long limitBytes) {
+        state.limitCaptureBytes(limitBytes);
+    }
+
+    @Override
     public void restoreState(InputStream input) throws IOException {
         if (getLastTick() >= 0) {
             throw new IllegalStateException(

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.CaptureLimitException;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import java.io.IOException;
@@ -51,6 +52,8 @@ final class PreservedPages implements AutoCloseable {
     /** The size of the pages that are not zero and have not been transferred. */
     private long pendingBytes;
 
+    private long limitBytes = Long.MAX_VALUE;
+    private boolean hasExceededLimit;
     private boolean closed;
 
     PreservedPages(CaptureHeader header, List<StateColumn> columns, NativeArena columnArena) {
@@ -86,6 +89,7 @@ final class PreservedPages implements AutoCloseable {
             int page = getPageIndex(column, group << groupShift);
             if (!unguarded[page] && isPending(column, page)) {
                 copyPage(column, group << groupShift, page);
+                enforceLimit();
             }
             unguarded[page] = true;
         }
@@ -97,7 +101,9 @@ final class PreservedPages implements AutoCloseable {
 
     /** Reads the captured content of the page that starts at {@code vertex}, and releases its memory. */
     synchronized void transferPage(StateColumn column, int vertex, long[] values) throws IOException {
-        if (closed) {
+        if (hasExceededLimit) {
+            throw new CaptureLimitException("The old values of a capture exceeded limitBytes=" + limitBytes);
+        } else if (closed) {
             throw new IOException("The state capture or its executor is closed");
         }
 
@@ -122,11 +128,22 @@ final class PreservedPages implements AutoCloseable {
 
     /** Returns the memory that the pages may take after {@code writeCount} more writes. */
     synchronized long estimateMemoryBytes(long writeCount) {
-        return closed
-                ? 0
-                : Math.min(
-                        pendingBytes,
-                        Math.max(copiedBytes, COPY_BUDGET_BYTES) + logBytes + writeCount * MAX_BYTES_PER_WRITE);
+        return Math.min(
+                getMaxMemoryBytes(),
+                Math.max(copiedBytes, COPY_BUDGET_BYTES) + logBytes + writeCount * MAX_BYTES_PER_WRITE);
+    }
+
+    /** Returns the memory that the pages take if every value is written. */
+    synchronized long getMaxMemoryBytes() {
+        return closed ? 0 : pendingBytes;
+    }
+
+    synchronized void setLimitBytes(long sizeBytes) {
+        limitBytes = sizeBytes;
+    }
+
+    synchronized boolean hasExceededLimit() {
+        return hasExceededLimit;
     }
 
     synchronized boolean isClosed() {
@@ -153,6 +170,7 @@ final class PreservedPages implements AutoCloseable {
         if (copiedBytes < COPY_BUDGET_BYTES
                 || 2 * ENTRY_BYTES * Math.max(entryCount, MIN_LOG_CAPACITY) >= getPageBytes(column, vertex)) {
             copyPage(column, vertex, page);
+            enforceLimit();
             return true;
         }
         if (entryCount == 0 || (entryCount >= MIN_LOG_CAPACITY && Integer.bitCount(entryCount) == 1)) {
@@ -163,7 +181,16 @@ final class PreservedPages implements AutoCloseable {
         UnsafeApi.putLong(entry, column.get(vertex));
         UnsafeApi.putChar(entry + Long.BYTES, (char) (vertex & ((1 << groupShift) - 1)));
         entryCounts[page] = entryCount + 1;
+        enforceLimit();
         return false;
+    }
+
+    /** Waiting for the writer instead would hold a thread that other runs need. */
+    private void enforceLimit() {
+        if (copiedBytes + logBytes > limitBytes) {
+            hasExceededLimit = true;
+            close();
+        }
     }
 
     /** Replaces the page's undo log, which may be empty, with a copy of its captured content. */

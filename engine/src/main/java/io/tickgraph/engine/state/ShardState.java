@@ -35,6 +35,7 @@ public final class ShardState {
     private final UndoLog undoLog;
     private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
+    private boolean hasPreviousCaptureExceededLimit;
     private long tickStartWriteCount;
     private long previousTickWriteCount;
 
@@ -138,9 +139,21 @@ public final class ShardState {
 
     /** See {@link io.tickgraph.engine.ShardExecutor#estimateCaptureBytes}. */
     public long estimateCaptureBytes() {
+        if (preservedPages == null) {
+            return 0;
+        }
         // The early updates of a tick precede its beginTick, so they count toward the previous one.
         long writeCount = Math.max(previousTickWriteCount, countWrites() - tickStartWriteCount);
-        return preservedPages == null ? 0 : preservedPages.estimateMemoryBytes(writeCount);
+        return hasPreviousCaptureExceededLimit
+                ? preservedPages.getMaxMemoryBytes()
+                : preservedPages.estimateMemoryBytes(writeCount);
+    }
+
+    /** See {@link io.tickgraph.engine.ShardExecutor#limitCaptureBytes}. */
+    public void limitCaptureBytes(long limitBytes) {
+        if (preservedPages != null) {
+            preservedPages.setLimitBytes(limitBytes);
+        }
     }
 
     private long countWrites() {
@@ -224,6 +237,9 @@ public final class ShardState {
     }
 
     private void setPreservedPages(@Nullable PreservedPages pages) {
+        if (preservedPages != null) {
+            hasPreviousCaptureExceededLimit = preservedPages.hasExceededLimit();
+        }
         preservedPages = pages;
         columns.forEach(column -> column.setPreservedPages(pages));
     }

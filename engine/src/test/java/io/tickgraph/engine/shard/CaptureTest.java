@@ -1,7 +1,6 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -12,6 +11,7 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.engine.CaptureLimitException;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
@@ -62,9 +62,8 @@ final class CaptureTest {
         }
     }
 
-    /** Expected to fail: see journal/bug-known-k11-checkpoint-copy-exceeds-memory.md. */
     @Test
-    void estimatesOldValuesOfSuddenRewrite() throws IOException {
+    void abortsCaptureAtSuddenRewriteAndAssumesOneForTheNext() throws IOException {
         int vertexCount = 30_000;
         int fieldCount = 128;
         int rewriteTick = 3;
@@ -85,13 +84,21 @@ final class CaptureTest {
                 run.executeNextTick();
             }
             ShardExecutor executor = run.getExecutor(0);
-            try (StateCapture _ = executor.captureState(false)) {
+            try (StateCapture capture = executor.captureState(false)) {
                 long estimatedBytes = executor.estimateCaptureBytes();
-
-                expectFailure(
-                        AssertionError.class,
-                        "estimatedBytes",
-                        () -> assertTrue(estimatedBytes >= stateBytes, "estimatedBytes=" + estimatedBytes));
+                assertTrue(estimatedBytes < stateBytes, "estimatedBytes=" + estimatedBytes);
+                executor.limitCaptureBytes(estimatedBytes);
+                run.executeNextTick();
+                assertEquals(0, executor.estimateCaptureBytes());
+                assertThrows(CaptureLimitException.class, () -> capture.writeTo(OutputStream.nullOutputStream()));
+            }
+            run.executeNextTick();
+            long digest = run.executeNextTick().digest();
+            try (StateCapture capture = executor.captureState(false)) {
+                assertEquals(stateBytes, executor.estimateCaptureBytes());
+                executor.limitCaptureBytes(stateBytes);
+                run.executeNextTick();
+                assertEquals(digest, capture.writeTo(OutputStream.nullOutputStream()));
             }
         }
     }

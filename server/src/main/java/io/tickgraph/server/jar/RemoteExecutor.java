@@ -103,6 +103,11 @@ final class RemoteExecutor implements IsolatedExecutor {
     }
 
     @Override
+    public void limitCaptureBytes(long limitBytes) {
+        session.executeRequest(prepareRequest(new Request.LimitCaptureBytes(limitBytes)));
+    }
+
+    @Override
     public void restoreState(InputStream input) throws IOException {
         session.executeRequest(prepareRequest(new Request.RestoreState()), input, OutputStream.nullOutputStream());
     }

@@ -1,6 +1,7 @@
 package io.tickgraph.server.jar;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.CaptureLimitException;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.RejectedTickException;
@@ -31,6 +32,7 @@ sealed interface Reply {
         enum Kind {
             MODEL,
             CORRUPT_STATE,
+            CAPTURE_LIMIT,
             REJECTED_TICK,
             INVALID_INPUT,
             IO,
@@ -42,6 +44,7 @@ sealed interface Reply {
             return switch (failure) {
                 case ModelException _ -> new Failure(Kind.MODEL, JarStackTraces.appendFrames(message, failure));
                 case CorruptStateException _ -> new Failure(Kind.CORRUPT_STATE, message);
+                case CaptureLimitException _ -> new Failure(Kind.CAPTURE_LIMIT, message);
                 case RejectedTickException _ -> new Failure(Kind.REJECTED_TICK, message);
                 case InvalidInputException _ -> new Failure(Kind.INVALID_INPUT, message);
                 case IOException _ -> new Failure(Kind.IO, message);
@@ -53,6 +56,7 @@ sealed interface Reply {
             return switch (kind) {
                 case MODEL -> new ModelException(message, null);
                 case CORRUPT_STATE -> new CorruptStateException(message);
+                case CAPTURE_LIMIT -> new CaptureLimitException(message);
                 case REJECTED_TICK -> new RejectedTickException(message);
                 case INVALID_INPUT -> new InvalidInputException(message);
                 case IO -> throw new IOException(message);

@@ -47,6 +47,8 @@ sealed interface Request {
 
     record EstimateCaptureBytes() implements ExecutorCall {}
 
+    record LimitCaptureBytes(long limitBytes) implements ExecutorCall {}
+
     record CloseCapture() implements ExecutorCall {}
 
     record RestoreState() implements ExecutorCall {}

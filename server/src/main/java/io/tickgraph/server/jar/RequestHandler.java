@@ -175,6 +175,7 @@ final class RequestHandler {
                 case Request.EstimateCaptureBytes() -> {
                     return new Reply.Numbers(executor.estimateCaptureBytes());
                 }
+                case Request.LimitCaptureBytes(long limitBytes) -> executor.limitCaptureBytes(limitBytes);
                 case Request.PrepareNextTick() -> executor.prepareNextTick();
                 case Request.VerifyState() -> executor.verifyState();
                 case Request.CaptureState(boolean includeVertexIds) ->

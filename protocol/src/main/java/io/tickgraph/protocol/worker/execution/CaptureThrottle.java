@@ -6,10 +6,15 @@ import io.tickgraph.protocol.Environment;
 
 /**
  * Delays the ticks of a heavy shard while the old values of its open capture would exceed their share of the worker's
- * memory. Writing the capture frees them. Cancelling it instead would let the log fill the disk.
+ * memory. Writing the capture frees them. A tick that writes far more than estimated aborts the capture. The executor's
+ * next capture then assumes the worst, so that the log cannot fill the disk.
  */
 final class CaptureThrottle {
     private static final long RETRY_INTERVAL_NANOS = 20 * MILLISECOND_NANOS;
+
+    /** Keeps a small error of the estimate from aborting a capture. */
+    private static final long TOLERANCE_BYTES = 32L << 20;
+
     private static final int NO_TICK = Integer.MIN_VALUE;
 
     private final Environment environment;
@@ -59,11 +64,18 @@ final class CaptureThrottle {
         if (isWaiting) {
             return;
         }
+        long limitBytes = loader.memory.getCaptureLimitBytes();
         slot.runTask(
                 Environment.Lane.COMPUTE,
-                loaded.executor::estimateCaptureBytes,
-                sizeBytes -> {
-                    if (sizeBytes <= loader.memory.getCaptureLimitBytes()) {
+                () -> {
+                    boolean fits = loaded.executor.estimateCaptureBytes() <= limitBytes;
+                    if (fits) {
+                        loaded.executor.limitCaptureBytes(limitBytes + TOLERANCE_BYTES);
+                    }
+                    return fits;
+                },
+                fits -> {
+                    if (fits) {
                         admittedTick = loaded.getPosition().tick();
                     } else {
                         isWaiting = true;

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.engine.CaptureLimitException;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
@@ -157,7 +158,9 @@ public final class CheckpointWriter {
     }
 
     private void handleWriteFailure(Throwable failure) {
-        if (!(failure instanceof CorruptStateException || failure instanceof ExecutorLostException)) {
+        if (!(failure instanceof CorruptStateException
+                || failure instanceof ExecutorLostException
+                || failure instanceof CaptureLimitException)) {
             directory.recordWriteError(failure);
             nextWriteNanos = scope.getNanos() + scope.getSettings().worker().failureBackoffNanos();
         }
