@@ -12,5 +12,4 @@ with at most half an equal part of the limit always gets its bytes, so the run t
 
 **Test.** `HeapLimitTest.stopsRunWhoseFieldsExceedTheHeap`, `PinnedHeapTest`.
 
-**Cost.** A run that needed over half of a heap for its fields now waits. It stays `RUNNING` with its reason, and keeps its
-reservation until it is cancelled or paused.
+**Cost.** A run that needed over half of a heap for its fields now waits. It stays `RUNNING` with its reason.

@@ -62,6 +62,17 @@ class HeapLimitTest extends SystemTestBase {
         assertRunCompletes(submitRun(workload.withOverrides("ticks=3")));
     }
 
+    /** The first run is paused with 60% of the limit for executors, and the second needs as much. */
+    @Test
+    void suspendsRunWhoseExecutorsTakeTheHeapOfAnother() throws Exception {
+        Workload workload = createAuditWorkload(generateGraph(128, 16, "--mean-degree", 1))
+                .withOverrides("model.history_words=15000");
+        TestRun first = submitRun(workload);
+        first.waitForTick(1);
+        cluster.runCommand("pause", first.id());
+        waitForSuccess(submitRun(workload.withOverrides("ticks=2")));
+    }
+
     /** Each tick has about 230 MB of rows. */
     @Test
     void completesRunWhoseRowsOfOneTickExceedHalfOfTheHeap() throws Exception {

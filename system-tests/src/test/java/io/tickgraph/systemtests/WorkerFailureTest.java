@@ -176,7 +176,8 @@ class WorkerFailureTest extends SystemTestBase {
     }
 
     private void deleteSnapshotBlobs(String processName) throws IOException {
-        for (Path blob : Directories.listTree(cluster.getDataDirectory(processName).resolve("store/blobs"))) {
+        for (Path blob :
+                Directories.listTree(cluster.getDataDirectory(processName).resolve("store/blobs"))) {
             if (Files.isRegularFile(blob) && isSnapshot(blob)) {
                 Files.delete(blob);
             }

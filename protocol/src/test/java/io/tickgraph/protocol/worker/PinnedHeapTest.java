@@ -14,14 +14,34 @@ class PinnedHeapTest {
         var heap = new PinnedHeap(2 * LIMIT_BYTES);
         PinnedHeap.Reservation large = heap.createReservation(1);
         PinnedHeap.Reservation small = heap.createReservation(2);
-        large.addBytes(LIMIT_BYTES, "fields");
+        large.addBytes(new PinnedHeap.Request(LIMIT_BYTES, 0));
 
         assertThrows(
-                ExecutorLostException.class, () -> heap.createReservation(1).addBytes(1, "fields"));
-        small.addBytes(LIMIT_BYTES / 4, "fields");
-        assertThrows(ExecutorLostException.class, () -> small.addBytes(1, "fields"));
+                ExecutorLostException.class, () -> heap.createReservation(1).addBytes(new PinnedHeap.Request(1, 0)));
+        small.addBytes(new PinnedHeap.Request(LIMIT_BYTES / 4, 0));
+        assertThrows(OutOfMemoryError.class, () -> small.addBytes(new PinnedHeap.Request(1, 0)));
 
         large.releaseBytes();
-        small.addBytes(LIMIT_BYTES / 2, "fields");
+        small.addBytes(new PinnedHeap.Request(LIMIT_BYTES / 2, 0));
+    }
+
+    @Test
+    void refusesFirstExecutorOfRunThatCanNeverFit() {
+        var heap = new PinnedHeap(2 * LIMIT_BYTES);
+        heap.createReservation(1).addBytes(new PinnedHeap.Request(LIMIT_BYTES, LIMIT_BYTES));
+
+        assertThrows(
+                ExecutorLostException.class,
+                () -> heap.createReservation(2).addBytes(new PinnedHeap.Request(1, LIMIT_BYTES + 1)));
+    }
+
+    @Test
+    void givesNothingToRunThatFitsOnlyInPart() {
+        var heap = new PinnedHeap(2 * LIMIT_BYTES);
+        heap.createReservation(1).addBytes(new PinnedHeap.Request(LIMIT_BYTES / 2, LIMIT_BYTES / 2));
+
+        assertThrows(
+                OutOfMemoryError.class,
+                () -> heap.createReservation(2).addBytes(new PinnedHeap.Request(1, LIMIT_BYTES / 2 + 1)));
     }
 }

@@ -47,11 +47,15 @@ public final class ProcessAssignment {
         processIndexesByShard.put(shard, 1 - getProcessIndex(shard));
     }
 
+    int[] getPrimaryShards() {
+        LocalPlacement placement = coordinator.getPlacement();
+        return placement.shardsByPrimary.getOrDefault(placement.ownAddress, new int[0]);
+    }
+
     private int selectProcessIndex(int shard) {
         LocalPlacement placement = coordinator.getPlacement();
-        int[] primaryShards = placement.shardsByPrimary.getOrDefault(placement.ownAddress, new int[0]);
         boolean hasStandby =
                 placement.getShard(shard).members().stream().anyMatch(member -> member.role() == Role.STANDBY);
-        return hasStandby ? 0 : Math.max(0, Arrays.binarySearch(primaryShards, shard)) % 2;
+        return hasStandby ? 0 : Math.max(0, Arrays.binarySearch(getPrimaryShards(), shard)) % 2;
     }
 }

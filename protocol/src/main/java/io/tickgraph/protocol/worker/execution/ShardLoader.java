@@ -67,9 +67,17 @@ public final class ShardLoader {
         return 2 * Math.max(0, checkpointBytes - run.spec().stateBytes()[shard]);
     }
 
+    /** Requires {@link #hasInputs}. */
+    PinnedHeap.Request createPinnedRequest(int shard) {
+        long sizeBytes =
+                Objects.requireNonNull(processes.findProgram(shard, use)).estimateExecutorHeapBytes();
+        return new PinnedHeap.Request(sizeBytes, sizeBytes * processes.getPrimaryShards().length);
+    }
+
+    /** Requires {@link #hasInputs}. */
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeBytes(use);
+        boolean fits = sizeBytes <= memory.getFreeBytes(use) && !heap.isPinnedHeapTaken(createPinnedRequest(shard));
         memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
     }
@@ -85,11 +93,12 @@ public final class ShardLoader {
     /** Returns the task that creates an executor from the shard's checkpoint file, or in the initial state. */
     Callable<LoadedShard> createLoadTask(int shard, boolean hasCheckpoint) {
         ShardProgram model = Objects.requireNonNull(processes.findProgram(shard, use));
+        PinnedHeap.Request pinnedRequest = createPinnedRequest(shard);
         return () -> {
             PinnedHeap.Reservation pinned = heap.createPinnedReservation();
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {
-                pinned.addBytes(model.estimateExecutorHeapBytes(), "the fields of another shard");
+                pinned.addBytes(pinnedRequest);
                 return resources.addResource(
                         hasCheckpoint
                                 ? restoreWithRetry(model, shard, topology, pinned)

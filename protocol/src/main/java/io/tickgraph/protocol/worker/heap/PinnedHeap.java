@@ -15,6 +15,9 @@ public final class PinnedHeap {
     private final Map<Long, Long> bytesByRun = new HashMap<>();
     private long totalBytes;
 
+    /** The size of one executor, and {@code runBytes} for all primaries of its run on this worker. */
+    public record Request(long sizeBytes, long runBytes) {}
+
     /** The bytes of one executor. */
     public final class Reservation {
         private final long runId;
@@ -24,18 +27,21 @@ public final class PinnedHeap {
             this.runId = runId;
         }
 
-        /** Throws a local {@link ExecutorLostException} if the bytes do not fit, so that the shard moves or its run pauses. */
-        public void addBytes(long addedBytes, String purpose) {
+        /**
+         * Throws a local {@link ExecutorLostException} if the run alone exceeds the limit. If other runs have the bytes, throws
+         * {@link OutOfMemoryError}: the scheduler resolves a stall for memory by suspending one of the runs that wait for each other.
+         */
+        public void addBytes(Request request) {
             synchronized (PinnedHeap.this) {
-                long runBytes = bytesByRun.getOrDefault(runId, 0L) + addedBytes;
-                int runCount = bytesByRun.size() + (bytesByRun.containsKey(runId) ? 0 : 1);
-                if (addedBytes > 0 && totalBytes + addedBytes > limitBytes && runBytes > limitBytes / runCount / 2) {
+                if (computeNeededBytes(runId, request) > limitBytes) {
                     throw new ExecutorLostException(
-                            "The heap has no room for " + purpose + ": executors may take " + (limitBytes >> 20)
-                                    + " MiB on this worker. Add workers, or raise their heap.",
+                            "The heap has no room for the fields of the run's shards: executors may take "
+                                    + (limitBytes >> 20) + " MiB on this worker. Add workers, or raise their heap.",
                             ExecutorLostException.Kind.LOCAL);
+                } else if (isTakenByOtherRuns(runId, request)) {
+                    throw new OutOfMemoryError("The executors of other runs leave no heap for another shard");
                 }
-                changeSize(addedBytes);
+                changeSize(request.sizeBytes());
             }
         }
 
@@ -55,6 +61,20 @@ public final class PinnedHeap {
 
     public PinnedHeap(long heapBytes) {
         limitBytes = Math.max(MIN_LIMIT_BYTES, heapBytes / 2);
+    }
+
+    /** Returns whether all of the run's executors do not fit, but would without the other runs. A part of them is useless. */
+    synchronized boolean isTakenByOtherRuns(long runId, Request request) {
+        int runCount = bytesByRun.size() + (bytesByRun.containsKey(runId) ? 0 : 1);
+        long neededBytes = computeNeededBytes(runId, request);
+        return request.sizeBytes() > 0
+                && totalBytes - bytesByRun.getOrDefault(runId, 0L) + neededBytes > limitBytes
+                && neededBytes > limitBytes / runCount / 2
+                && neededBytes <= limitBytes;
+    }
+
+    private long computeNeededBytes(long runId, Request request) {
+        return Math.max(request.runBytes(), bytesByRun.getOrDefault(runId, 0L) + request.sizeBytes());
     }
 
     public Reservation createReservation(long runId) {

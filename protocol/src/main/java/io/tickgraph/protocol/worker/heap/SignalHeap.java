@@ -104,6 +104,11 @@ public final class SignalHeap {
         return budget.getPinnedHeap().createReservation(runId);
     }
 
+    /** See {@link PinnedHeap#isTakenByOtherRuns}. */
+    public boolean isPinnedHeapTaken(PinnedHeap.Request request) {
+        return budget.getPinnedHeap().isTakenByOtherRuns(runId, request);
+    }
+
     /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */
     public long getSendQueueLimitBytes() {
         return Math.clamp(shareBytes / 2, MIN_SEND_QUEUE_BYTES, MAX_SEND_QUEUE_BYTES);
