@@ -8,9 +8,9 @@ reason.
 **Cause.** The workers kept the replicas of the abandoned history. The old run adopted a checkpoint beyond its committed tick, and
 the new run, which reused an id, another scenario's state.
 
-**Fix.** The procedure was incomplete: it now removes `store/runs` with the witness. Within one history ids are unique and
-checkpoints are committed, so nothing changes in the product.
+**Fix.** The procedure was incomplete: it now removes `store/runs` with the witness. In case that is forgotten, the key in a
+replica's files also covers the graph and the scenario, so no run adopts the state of another. The old run still needs the step.
 
-**Test.** The reproduction script, with the new step. CI has no test of the procedure.
+**Test.** `RunDescriptionTest`. CI has no test of the procedure; the reproduction script passes with the new step.
 
 **Cost.** Unfinished runs recompute their ticks since their last snapshot.

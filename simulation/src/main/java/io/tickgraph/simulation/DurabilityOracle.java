@@ -1,6 +1,8 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -14,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -21,6 +24,7 @@ import java.util.WeakHashMap;
 final class DurabilityOracle {
     private final World world;
     private final Map<Key, Set<String>> machinesByPosition = new HashMap<>();
+    private final Map<Long, Long> runKeysById = new HashMap<>();
     private final Map<Inode, Parsed> parsedFiles = new WeakHashMap<>();
 
     private final Map<Inode, Verified> verifiedCheckpoints = new WeakHashMap<>();
@@ -40,6 +44,14 @@ final class DurabilityOracle {
         return machinesByPosition
                 .getOrDefault(new Key(runId, shard, position), Set.of())
                 .size();
+    }
+
+    /** A worker reports on a run only after it has received a {@code descriptor}. */
+    void recordDescriptor(Order.Descriptor descriptor) {
+        runKeysById.computeIfAbsent(
+                descriptor.run().runId(),
+                _ -> RunDescription.create(descriptor, SimulatedCluster.CLUSTER_ID)
+                        .runKey());
     }
 
     /** Checks that each position that a worker calls durable can be rebuilt from its synced files alone. */
@@ -65,7 +77,7 @@ final class DurabilityOracle {
 
     /** Returns the checkpoint's position, followed by those that the log leads to from there. */
     private Set<LogPosition> findReachablePositions(Host host, long runId, int shard) {
-        long runKey = RunFiles.computeRunKey(SimulatedCluster.CLUSTER_ID, runId);
+        long runKey = Objects.requireNonNull(runKeysById.get(runId));
         Map<String, Inode> files = host.disk.getDurableFiles(RunFiles.getDirectory(runId));
         String checkpointPath = RunFiles.getCheckpointPath(runId, shard);
         var positions = new ArrayList<>(List.of(LogPosition.INITIAL));

@@ -58,6 +58,8 @@ final class SimulatedCluster implements AutoCloseable {
             if (message instanceof Report.Status status) {
                 durability.checkStatus(host, status);
                 lastExecutorErrorByWorker.put(host.name, status.executorError());
+            } else if (message instanceof Order.Descriptor descriptor) {
+                durability.recordDescriptor(descriptor);
             } else if (message instanceof PeerMessage.Bundle bundle
                     && bundle.relayVersion() == Order.Release.NO_RELAY) {
                 world.recordPath("observed: frames relayed", host.name);

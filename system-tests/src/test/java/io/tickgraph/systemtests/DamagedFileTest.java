@@ -4,10 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LocalDisk;
-import io.tickgraph.storage.RunFiles;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,7 +98,12 @@ class DamagedFileTest extends SystemTestBase {
         TestRun run = startAuditRun(1, 3);
         waitForCheckpointFiles(run);
         cluster.killProcesses(cluster.listWorkers());
-        long runKey = RunFiles.computeRunKey(Long.parseLong(cluster.readClusterId()), run.id());
+        RunInputs inputs = cluster.getClient().getInputs(run.id());
+        long runKey = RunDescription.computeRunKey(
+                Long.parseLong(cluster.readClusterId()),
+                run.id(),
+                inputs.graphId(),
+                inputs.segments().getLast().scenarioJson());
         for (String worker : cluster.listWorkers()) {
             var disk = new LocalDisk(run.getReplicaDirectory(worker));
             try (var original = StoredCheckpoint.open(disk, "checkpoint-0");

@@ -254,7 +254,7 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    RunInputs getInputs(long runId) throws IOException {
+    public RunInputs getInputs(long runId) throws IOException {
         return getJson(getRunPath(runId, "/inputs"), RunInputs.class);
     }
 

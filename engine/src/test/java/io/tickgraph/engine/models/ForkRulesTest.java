@@ -83,6 +83,7 @@ class ForkRulesTest extends ModelTestBase {
             susceptibility=GAMMA | susceptibility=[NARROW, GAMMA] | susceptibility=GAMMA | ``
             susceptibility=[NARROW, GAMMA] | susceptibility=[GAMMA] | susceptibility=[NARROW, GAMMA] | ``
             susceptibility=[NARROW, GAMMA] | susceptibility=[GAMMA, NARROW] | susceptibility=[NARROW, GAMMA] | ``
+            infectivity=[NARROW, GAMMA] | infectivity=[GAMMA, NARROW] | infectivity=[NARROW, GAMMA] | ``
             WAITING | interventions.0.start=20 | WAITING | interventions.0.end=10; interventions.1={type='isolation', states='I', duration=3, cases_per_day=1000, start=20, probability=1}
             CAMPAIGN | interventions.0.end=10; interventions.0.count=1 | CAMPAIGN | interventions=[]
             CAMPAIGN; interventions.1={type='vaccination', efficacy=1, count=9} | CAMPAIGN; interventions.0.end=99 | CAMPAIGN; interventions.1={type='vaccination', efficacy=1, count=9} | interventions.1.end=10

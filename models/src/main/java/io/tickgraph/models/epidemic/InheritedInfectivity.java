@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,9 @@ record InheritedInfectivity(double[] scales, double[] constants) {
         Factors before = Factors.parseFactors(stage.parent());
         Factors after = Factors.parseFactors(stage);
         int variantCount = before.constantsByVariant.length;
-        boolean hasSameIndividual = Parameters.areEqual(before.individual, after.individual);
+        boolean hasSameIndividual = stage.hasFourthVersion()
+                ? Parameters.areEqual(sortFactors(before.individual), sortFactors(after.individual))
+                : Parameters.areEqual(before.individual, after.individual);
         if ((hasSameIndividual
                         && IntStream.range(0, variantCount)
                                 .allMatch(variant ->
@@ -75,6 +78,12 @@ record InheritedInfectivity(double[] scales, double[] constants) {
             }
         }
         return change;
+    }
+
+    private static List<Parameter> sortFactors(List<Parameter> factors) {
+        return factors.stream()
+                .sorted(Comparator.comparing(Parameters::describeNode))
+                .toList();
     }
 
     /** {@code payload} is 0 for a signal without one. A variant that the fork added has no signal in transit. */

@@ -14,16 +14,25 @@ public final class StoredVersion {
 
     /** Returns whether {@code scenarioJson}, a result of {@link Scenario#toJson}, has the rules of this release. */
     public static boolean isCurrent(String scenarioJson) {
+        return readVersion(scenarioJson) == ScenarioHistory.CURRENT_VERSION;
+    }
+
+    public static boolean isAfterThirdVersion(String scenarioJson) {
+        return readVersion(scenarioJson) > ScenarioHistory.THIRD_VERSION;
+    }
+
+    private static long readVersion(String scenarioJson) {
         try (JsonParser parser = FACTORY.createParser(scenarioJson)) {
             parser.nextToken();
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                 parser.nextToken();
                 if (key.equals("format_version")) {
-                    return parser.getLongValue() == ScenarioHistory.CURRENT_VERSION;
+                    return parser.getLongValue();
                 }
                 parser.skipChildren();
             }
-            return true; // As in StoredHistory, a scenario without the key is that of a new run.
+            // As in StoredHistory, a scenario without the key is that of a new run.
+            return ScenarioHistory.CURRENT_VERSION;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

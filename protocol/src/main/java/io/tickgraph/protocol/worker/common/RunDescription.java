@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.common;
 
+import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.state.GraphRecord;
@@ -12,7 +13,7 @@ import java.util.List;
 /**
  * The immutable inputs of one generation of one run.
  *
- * @param runKey identifies the cluster and the run in every file
+ * @param runKey identifies the cluster, the run and its inputs in every file
  */
 public record RunDescription(
         PeerMessage.RunGeneration generation,
@@ -27,7 +28,22 @@ public record RunDescription(
                 descriptor.spec(),
                 descriptor.graph(),
                 descriptor.discards(),
-                RunFiles.computeRunKey(clusterId, runId));
+                computeRunKey(
+                        clusterId,
+                        runId,
+                        descriptor.spec().graphId(),
+                        descriptor.spec().scenarioJson()));
+    }
+
+    /**
+     * A commit log that replaces a lost one reuses run ids, so the files of the earlier runs must not pass for those of its own.
+     * Format versions up to 3 did not include the inputs.
+     */
+    public static long computeRunKey(long clusterId, long runId, String graphId, String scenarioJson) {
+        long inputHash = StoredVersion.isAfterThirdVersion(scenarioJson)
+                ? ((long) graphId.hashCode() << Integer.SIZE) + scenarioJson.hashCode()
+                : 0;
+        return RunFiles.computeRunKey(clusterId + inputHash, runId);
     }
 
     public long getId() {
