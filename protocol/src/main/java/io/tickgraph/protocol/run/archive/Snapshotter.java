@@ -134,8 +134,10 @@ final class Snapshotter {
         }
         for (SnapshotAttempt attempt : List.copyOf(attempts)) {
             if (attempt.hasEnded() && isCommitted(attempt)) {
-                attempts.remove(attempt);
-                registerSnapshot(attempt);
+                if (!proposer.hasLargeSnapshot()) {
+                    attempts.remove(attempt);
+                    registerSnapshot(attempt);
+                }
             } else if (attempt.hasMissedShard()) {
                 cancelIfExpired(attempt);
             } else if (attempt.getPhase() == SnapshotAttempt.Phase.WRITING && !attempt.wasInterrupted()) {

@@ -92,11 +92,21 @@ public final class RunUpdateProposer {
         return proposedSequence + 1;
     }
 
-    /** Returns whether the next update has a snapshot's frontier, beside which that of a commit might not fit. */
+    /** Returns whether the next update has snapshots' frontiers, beside which a further frontier might not fit. */
     public boolean hasLargeSnapshot() {
-        return changes.stream()
-                .anyMatch(change -> change instanceof RunChange.AddSnapshot added
-                        && isLarge(added.snapshot().frontier()));
+        long sizeBytes = changes.stream()
+                .mapToLong(change -> change instanceof RunChange.AddSnapshot added
+                        ? estimateFrontierBytes(added.snapshot().frontier())
+                        : 0)
+                .sum();
+        return sizeBytes > CommitLog.MAX_COMMAND_BYTES / 4;
+    }
+
+    /** Assumes that every shard has sent to every other. */
+    private static long estimateFrontierBytes(Frontier frontier) {
+        long shardCount = frontier.shards().size();
+        return (long) frontier.globals().length * Long.BYTES
+                + shardCount * (RESERVED_BYTES_PER_SHARD + shardCount / Byte.SIZE);
     }
 
     private static boolean isLarge(Frontier frontier) {

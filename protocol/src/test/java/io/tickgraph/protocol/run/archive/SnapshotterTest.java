@@ -11,13 +11,19 @@ import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.run.tick.TickWindows;
+import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +54,56 @@ class SnapshotterTest {
         commitTickOfOneMinute(1);
         assertEquals(
                 isPaused, schedule.pollDuePlan(fixture.getRun(runId), false).isPresent());
+    }
+
+    /** Four frontiers of 4 MiB would exceed the size limit of a command. */
+    @Test
+    void registersLargeSnapshotsInSeparateUpdates() {
+        var spec = new RunSpec(
+                "graph",
+                "{}",
+                Optional.empty(),
+                new byte[0],
+                10,
+                List.of(0, 1, 2, 3),
+                false,
+                new long[1],
+                new long[1],
+                Optional.empty());
+        fixture.applyCommand(new Command.SubmitRun("large", 0, spec, 3, Optional.empty()));
+        long largeRunId = fixture.startRun(runId + 1);
+        RunServices services = fakes.createRunServices();
+
+        var schedule = new SnapshotSchedule(fixture.getRun(largeRunId), services.blobs(), services.directory());
+        var proposer = new RunUpdateProposer(fakes, fakes, fixture.state, fixture.getRun(largeRunId));
+        long[] globals = new long[(4 << 20) / Long.BYTES];
+        Frontier initial = Frontier.createInitial(1, globals);
+        var window = new TickWindow(initial);
+        var snapshotter = new Snapshotter(fakes, proposer, window, jobs, services.blobs(), schedule, _ -> true);
+        for (int tick : spec.snapshotTicks()) {
+            TickWindows.commitTick(window, new Frontier(tick, globals, initial.shards(), 0, 0, -1));
+            snapshotter.handleCompletedTick();
+            jobs.handleResult(new Report.JobResult(
+                    new Report.Sender(epoch, "primary", 1),
+                    tick + 1,
+                    List.of(0),
+                    Job.StoreSnapshot.encodePosition(initial.getPosition(0)),
+                    List.of(new Report.StoredBlob(new BlobRef("0".repeat(64), 1), "")),
+                    List.of()));
+        }
+        fakes.runFor(100 * SECOND_NANOS);
+
+        for (int index = 0; index < 4; index++) {
+            snapshotter.advanceSnapshots();
+            proposer.proposeChanges();
+        }
+
+        assertEquals(
+                List.of(1, 1, 1, 1),
+                fakes.proposals.stream()
+                        .map(proposal ->
+                                ((Command.UpdateRun) proposal).changes().size())
+                        .toList());
     }
 
     private Frontier commitTickOfOneMinute(int tick) {

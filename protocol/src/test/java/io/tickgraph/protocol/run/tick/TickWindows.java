@@ -1,0 +1,17 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
+
+/** Advances a {@link TickWindow} for the tests of other packages. */
+public final class TickWindows {
+    private TickWindows() {}
+
+    public static void commitTick(TickWindow window, Frontier frontier) {
+        var summary = new TickSummary(frontier.tick(), 0, new long[0], 0, 0, 1);
+        window.addTick(
+                new TickWindow.CompletedTick(window.getCompleted(), frontier, summary, 0, 0, TickTimings.ZERO, 0));
+        window.setCommittedTick(frontier.tick());
+    }
+}
