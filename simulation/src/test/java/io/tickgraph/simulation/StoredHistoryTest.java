@@ -1,25 +1,28 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredHistoryTest {
     /** An epidemic in 4 shards, with output rows and a snapshot at tick 40. */
@@ -91,34 +94,38 @@ class StoredHistoryTest {
         }
     }
 
-    /** Expected to fail: see journal/bug-k8-lost-data-is-not-recomputed.md. */
-    @Test
-    void restoresHistoryThatAForkSharesWithItsDeletedParent() throws IOException {
+    /** A fork inside a blob cannot reproduce the blob, which also has later ticks. */
+    @ParameterizedTest(name = "isInsideBlob={0}")
+    @ValueSource(booleans = {false, true})
+    void restoresHistoryThatAForkSharesWithItsDeletedParent(boolean isInsideBlob) throws IOException {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
-            script.finishRuns();
-            script.runFor(10 * SECOND_NANOS);
+            List<BlobRef> blobs = storeHistory(script);
             int sharedTick = findInteriorTick(script);
-            List<BlobRef> blobs = script.getRun(1).listBlobs().histories();
-            long forkId = script.forkRun(script.getRun(1).getCommittedTick());
+            int forkTick = isInsideBlob ? sharedTick : script.getRun(1).getCommittedTick();
+            List<String> expectedTicks = readStoredTicks(script, 1, forkTick);
+            long forkId = script.forkRun(forkTick);
             script.finishRuns();
             script.deleteRun();
             script.destroyBlobs(blobs);
-            script.cluster.checker.isEnabled = false; // It rejects every failed run.
             long readerId = script.cluster.commitLog.getState().nextRunId();
             script.cluster.commitLog.applyDirectly(new Command.SubmitRun(
                     "reader",
                     0,
                     script.cluster.workload.spec,
                     3,
-                    Optional.of(new Command.ForkPoint(forkId, sharedTick))));
+                    Optional.of(new Command.ForkPoint(forkId, isInsideBlob ? sharedTick - 1 : sharedTick))));
             script.runUntil(
                     "the end of the reader",
                     () -> script.getRun(readerId).lifecycle().isRetired());
+            script.runFor(100 * SECOND_NANOS);
 
-            expectFailure(
-                    AssertionError.class,
-                    "no process has the history blob",
-                    () -> assertEquals("", script.getRun(readerId).lifecycle().failure()));
+            assertEquals("", script.getRun(readerId).lifecycle().failure());
+            assertEquals(2, script.cluster.commitLog.getState().runs().size(), "A recomputation remains");
+            for (long runId : List.of(forkId, readerId)) {
+                List<BlobRef> restoredBlobs = script.getRun(runId).listBlobs().histories();
+                script.cluster.coordinators.forEach(host -> assertIntactCopies(script, host, restoredBlobs));
+            }
+            assertEquals(expectedTicks, readStoredTicks(script, forkId, forkTick));
         }
     }
 
@@ -196,6 +203,18 @@ class StoredHistoryTest {
                 .forEach(value ->
                         coordinator.getBlobNode().storeBlob(output -> output.write(value), _ -> {}, Assertions::fail));
         script.runFor(5 * SECOND_NANOS);
+    }
+
+    private static List<String> readStoredTicks(ScriptedRun script, long runId, int lastTick) {
+        List<String> ticks = script.getRun(runId).getHistory().listSegments(0, lastTick).stream()
+                .flatMap(segment -> HistoryFile.decode(
+                        Objects.requireNonNull(script.world.blobContents.get(BlobFiles.getPath(segment.blob()))))
+                        .getRange(0, segment.lastTick())
+                        .stream())
+                .map(summary -> summary.tick() + " " + summary.digest() + " " + Arrays.toString(summary.counters()))
+                .toList();
+        assertEquals(lastTick + 1, ticks.size());
+        return ticks;
     }
 
     private static Coordinator restartWithoutBlobs(Host host, List<BlobRef> blobs) throws IOException {

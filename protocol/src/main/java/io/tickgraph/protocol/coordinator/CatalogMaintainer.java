@@ -3,23 +3,23 @@ package io.tickgraph.protocol.coordinator;
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.CommandParts;
 import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** On the leader, moves finished runs to the {@link RunCatalog}, and dissolves pages that have few current records. */
 final class CatalogMaintainer {
-    /** Also the limit of the finished runs in the commit log. A page must fit in a {@link Command.RestoreRuns}. */
+    /** Also the limit of the finished runs in the commit log. */
     private static final long MAX_PAGE_BYTES = 4 << 20;
 
-    /** A larger record could not be restored by one command, and stays in the commit log. */
-    private static final long MAX_RECORD_BYTES = 8 << 20;
+    /** A larger record stays in the commit log, because its restoration takes several times its size of the heap. */
+    private static final long MAX_RECORD_BYTES = 64 << 20;
 
     private static final int MAX_PAGE_RUN_COUNT = 256;
     private static final int SPARSE_PAGE_DIVISOR = 4;
@@ -63,14 +63,14 @@ final class CatalogMaintainer {
     void restoreRuns(RunCatalog catalog, RunCatalog.Page page, Predicate<Long> runIdFilter) {
         if (!isBusy && blobs.containsBlob(page.blob())) {
             isBusy = true;
-            blobs.<Command>readBlob(
+            blobs.readBlob(
                     page.blob(),
-                    content -> new Command.RestoreRuns(
+                    content -> CommandParts.splitCommand(new Command.RestoreRuns(
                             page.blob(),
                             catalog.decodePage(content).stream()
                                     .filter(run -> runIdFilter.test(run.id()))
-                                    .toList()),
-                    this::proposeCommand);
+                                    .toList())),
+                    commands -> proposeCommands(commands.orElse(List.of())));
         }
     }
 
@@ -98,11 +98,18 @@ final class CatalogMaintainer {
                         readSequence,
                         runs.stream().map(RunRecord::removeAutomaticSnapshots).toList()),
                 LogBlobs.DISK_RESERVE_BYTES,
-                result -> proposeCommand(result.map(blob -> new Command.StoreRuns(readSequence, blob, runIds))));
+                result -> proposeCommands(result.stream()
+                        .<Command>map(blob -> new Command.StoreRuns(readSequence, blob, runIds))
+                        .toList()));
     }
 
-    private void proposeCommand(Optional<Command> command) {
-        isBusy = command.isPresent();
-        command.ifPresent(value -> commitLog.propose(value, _ -> isBusy = false));
+    /** Proposes each of {@code commands} after the previous one was applied, and stops at an unknown outcome. */
+    private void proposeCommands(List<Command> commands) {
+        isBusy = !commands.isEmpty();
+        if (isBusy) {
+            commitLog.propose(
+                    commands.getFirst(),
+                    state -> proposeCommands(state.isPresent() ? commands.subList(1, commands.size()) : List.of()));
+        }
     }
 }

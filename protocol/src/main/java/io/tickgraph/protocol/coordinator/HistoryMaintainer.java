@@ -152,7 +152,7 @@ final class HistoryMaintainer {
         if (blobs.hasReachableCopy(segment.blob())) {
             finishRun(run, Optional.empty());
         } else if (segment.blob().equals(unreproducedBlobsByRun.get(run.id()))) {
-            finishRun(run, skipComparison(state, run, target, segment));
+            handleUnreproducedSegment(state, run, target, segment);
         } else {
             blobs.writeBlob(
                     () -> HistoryFile.encodeTicks(
@@ -168,6 +168,40 @@ final class HistoryMaintainer {
     }
 
     /**
+     * A blob with ticks after a fork, or of format version 1, cannot be encoded again. Its restoration instead stores
+     * another blob, if the hashes of the target's snapshot at the segment's last tick verify the recomputed ticks.
+     */
+    private void handleUnreproducedSegment(
+            ClusterState state, RunRecord run, RunRecord target, TickHistory.Segment segment) {
+        int firstTick = run.getHistory().getFirstResidentTick();
+        int lastTick = segment.lastTick();
+        Optional<Frontier> expected = target.archive()
+                .findSnapshot(lastTick)
+                .map(Archive.Snapshot::frontier)
+                .filter(_ -> isRestoration(run, segment)
+                        && run.submission().recomputation().orElseThrow().firstOutputTick() == firstTick
+                        && !run.lifecycle().hasFailure());
+        if (expected.isPresent() && !run.lifecycle().isRetired()) {
+            finishRun(run, Optional.empty()); // The recomputation is storing its final snapshot.
+        } else if (hasSameFrontier(run, expected)) {
+            blobs.writeBlob(
+                    () -> HistoryFile.encodeTicks(target.id(), run.getHistory().getRange(firstTick, lastTick)),
+                    LogBlobs.DISK_RESERVE_BYTES,
+                    result -> finishRun(
+                            run,
+                            result.map(blob -> new Command.ReplaceHistoryBlob(
+                                    segment.blob(), new TickHistory.Segment(target.id(), blob, lastTick)))));
+        } else {
+            finishRun(run, skipComparison(state, run, target, segment));
+        }
+    }
+
+    private static boolean isRestoration(RunRecord run, TickHistory.Segment segment) {
+        return run.submission().hasGoal(Submission.Goal.HISTORY)
+                && segment.lastTick() == run.getSpec().finalTick();
+    }
+
+    /**
      * Returns the command that passes over a missing segment, or no value while it may yet be restored. Unless the hashes
      * of the target's frontier verify the result instead, the command fails the recomputation {@code run}.
      */
@@ -175,9 +209,10 @@ final class HistoryMaintainer {
             ClusterState state, RunRecord run, RunRecord target, TickHistory.Segment segment) {
         int firstTick = run.getHistory().getFirstResidentTick();
         var replacement = new Command.StoreTicks(run.id(), firstTick, List.of(segment));
-        boolean isRestoration = run.submission().hasGoal(Submission.Goal.HISTORY)
-                && segment.lastTick() == run.getSpec().finalTick();
-        if (!isRestoration && (run.lifecycle().hasFailure() || hasSameFrontier(run, target))) {
+        boolean isRestoration = isRestoration(run, segment);
+        if (!isRestoration
+                && (run.lifecycle().hasFailure()
+                        || hasSameFrontier(run, target.progress().frontier()))) {
             return Optional.of(new Command.CompareTicks(replacement, OptionalInt.empty()));
         }
         boolean awaitsFrontier = run.submission().hasGoal(Submission.Goal.RECOVERY)
@@ -195,16 +230,14 @@ final class HistoryMaintainer {
                         + ", and it could not be restored. Start a process that has a copy, or submit the run again."));
     }
 
-    private static boolean hasSameFrontier(RunRecord run, RunRecord target) {
-        Frontier actual = run.archive()
-                .findSnapshot(target.getCommittedTick())
+    private static boolean hasSameFrontier(RunRecord run, Optional<Frontier> expected) {
+        Frontier actual = expected.flatMap(frontier -> run.archive().findSnapshot(frontier.tick()))
                 .map(Archive.Snapshot::frontier)
                 .orElse(null);
-        Frontier expected = target.progress().frontier().orElse(null);
         return actual != null
-                && expected != null
                 && IntStream.range(0, run.getSpec().getShardCount())
-                        .allMatch(shard -> actual.getPosition(shard).equals(expected.getPosition(shard)));
+                        .allMatch(shard -> actual.getPosition(shard)
+                                .equals(expected.orElseThrow().getPosition(shard)));
     }
 
     private void finishRun(RunRecord run, Optional<Command> command) {

@@ -8,48 +8,78 @@ import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.storage.BlobRef;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Decides which lost history blobs are recomputed. Only the run that stored a blob has all of its ticks. */
+/**
+ * Decides which lost history blobs are recomputed. The run that stored a blob has all of its ticks. If it cannot restore
+ * them, each fork recomputes those that it shares.
+ */
 final class HistoryRestoration {
     private HistoryRestoration() {}
 
-    /** Selects the first lost blob that {@code run} stored, because the recomputation of a later one may need it. */
+    /** Selects the first lost blob that {@code run} restores, because the recomputation of a later one may need it. */
     static Optional<Command.Recompute> findRecomputation(ClusterState state, RunRecord run, Predicate<BlobRef> isLost) {
-        return findOwnRecomputation(state, run, isLost)
-                .filter(command -> state.getRecomputations(run, Submission.Goal.HISTORY).stream()
+        return findRestoration(state, run, isLost)
+                .filter(command -> streamAttempts(state, run, command.tick())
                         .mapToInt(started -> started.getSpec().finalTick())
-                        .noneMatch(tick -> tick == command.tick()
-                                || tick
-                                        == run.getSpec()
-                                                .getSpecAt(command.tick())
-                                                .getForkTick()));
+                        .noneMatch(tick -> tick == command.tick() || tick == getForkTick(run, command.tick())));
     }
 
     /** Returns whether the lost blob of {@code segment} is being recomputed, or will be. */
     static boolean isPending(ClusterState state, TickHistory.Segment segment) {
+        return isRestoredByOwner(state, segment)
+                || state.runs().stream()
+                        .anyMatch(run -> findRestoration(state, run, segment.blob()::equals)
+                                .isPresent());
+    }
+
+    private static boolean isRestoredByOwner(ClusterState state, TickHistory.Segment segment) {
         return state.findRun(segment.runId())
-                .map(owner -> findOwnRecomputation(state, owner, segment.blob()::equals)
+                .map(owner -> findSegmentRecomputation(
+                                state, owner, own -> own.blob().equals(segment.blob()))
                         .isPresent())
                 .orElseGet(() -> state.catalog().findPage(segment.runId()).isPresent());
     }
 
-    private static Optional<Command.Recompute> findOwnRecomputation(
+    /** A failed recomputation fails a fork that awaits its snapshot, so such a fork leaves shared blobs to others. */
+    private static Optional<Command.Recompute> findRestoration(
             ClusterState state, RunRecord run, Predicate<BlobRef> isLost) {
+        return findSegmentRecomputation(
+                state,
+                run,
+                segment -> isLost.test(segment.blob())
+                        && (segment.runId() == run.id()
+                                || !(run.isInternal()
+                                        || run.isAwaitingSnapshot()
+                                        || isRestoredByOwner(state, segment))));
+    }
+
+    private static Optional<Command.Recompute> findSegmentRecomputation(
+            ClusterState state, RunRecord run, Predicate<TickHistory.Segment> isSelected) {
         int firstTick = 0;
         for (TickHistory.Segment segment : run.getHistory().storedSegments()) {
             int lastTick = segment.lastTick();
-            if (segment.runId() == run.id()
-                    && isLost.test(segment.blob())
+            if (isSelected.test(segment)
                     && !run.lifecycle().isSuspect(lastTick)
-                    && run.getSpec().limitToScenario(firstTick, lastTick) == lastTick) {
+                    && run.getSpec().limitToScenario(firstTick, lastTick) == lastTick
+                    && streamAttempts(state, run, lastTick).noneMatch(HistoryRestoration::hasFailedTwice)) {
                 var purpose = new Submission.Recomputation(run.id(), Submission.Goal.HISTORY, firstTick);
-                return Optional.of(new Command.Recompute(purpose, lastTick))
-                        .filter(_ -> state.getRecomputations(run, Submission.Goal.HISTORY).stream()
-                                .noneMatch(HistoryRestoration::hasFailedTwice));
+                return Optional.of(new Command.Recompute(purpose, lastTick));
             }
             firstTick = lastTick + 1;
         }
         return Optional.empty();
+    }
+
+    /** Omits the restorations under an earlier scenario than that of {@code tick}, whose failure does not affect it. */
+    private static Stream<RunRecord> streamAttempts(ClusterState state, RunRecord run, int tick) {
+        return state.getRecomputations(run, Submission.Goal.HISTORY).stream()
+                .filter(attempt -> !attempt.submission().hasGoal(Submission.Goal.HISTORY)
+                        || attempt.getSpec().finalTick() > getForkTick(run, tick));
+    }
+
+    private static int getForkTick(RunRecord run, int tick) {
+        return run.getSpec().getSpecAt(tick).getForkTick();
     }
 
     private static boolean hasFailedTwice(RunRecord recomputation) {

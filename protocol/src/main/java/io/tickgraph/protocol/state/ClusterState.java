@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param fences the most recently fenced keys, oldest first
  * @param auditLog the most recent entries, oldest first
  * @param workers ascending by name; empty before format version 4. See {@link WorkerRegistry}
+ * @param partialCommands the least recently extended first
  */
 public record ClusterState(
         long sequence,
@@ -30,9 +31,10 @@ public record ClusterState(
         List<Fence> fences,
         RunCatalog catalog,
         List<AuditEntry> auditLog,
-        List<WorkerRecord> workers) {
+        List<WorkerRecord> workers,
+        List<PartialCommand> partialCommands) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of(), List.of());
+            0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of(), List.of(), List.of());
 
     /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -203,6 +205,10 @@ public record ClusterState(
         return copyWith(copy -> copy.workers = value);
     }
 
+    ClusterState withPartialCommands(List<PartialCommand> value) {
+        return copyWith(copy -> copy.partialCommands = value);
+    }
+
     /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
     ClusterState advanceFences(List<FenceKey> keys) {
         if (isVersionOne()) {
@@ -243,7 +249,8 @@ public record ClusterState(
                 copy.fences,
                 copy.catalog,
                 copy.auditLog,
-                copy.workers);
+                copy.workers,
+                copy.partialCommands);
     }
 
     /** A mutable copy of the components. */
@@ -259,6 +266,7 @@ public record ClusterState(
         RunCatalog catalog;
         List<AuditEntry> auditLog;
         List<WorkerRecord> workers;
+        List<PartialCommand> partialCommands;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -272,6 +280,7 @@ public record ClusterState(
             catalog = state.catalog;
             auditLog = state.auditLog;
             workers = state.workers;
+            partialCommands = state.partialCommands;
         }
     }
 }

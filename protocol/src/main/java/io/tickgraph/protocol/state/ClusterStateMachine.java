@@ -37,7 +37,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         if (previous.isBeforeVersionFour() && !state.isBeforeVersionFour()) {
             state = WorkerRegistry.registerEarlierWorkers(state);
         }
-        return applyCommand(state, command);
+        return applyCommand(CommandParts.discardIdleParts(state), command);
     }
 
     private static ClusterState applyCommand(ClusterState state, Command command) {
@@ -64,6 +64,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.RestoreHistory restore -> VersionOneHistories.restoreHistory(state, restore);
             case Command.StoreTicks store -> changeRun(state, store.runId(), run -> Offloading.storeTicks(run, store));
             case Command.CompareTicks comparison -> Recomputations.applyComparison(state, comparison);
+            case Command.ReplaceHistoryBlob replace -> Offloading.replaceHistoryBlob(state, replace);
+            case Command.AddPart part -> CommandParts.addPart(state, part, ClusterStateMachine::applyCommand);
             case Command.StoreRuns store -> Offloading.storeRuns(state, store);
             case Command.RestoreRuns restore -> Offloading.restoreRuns(state, restore);
             case Command.Batch(List<Command> commands) -> applyCommands(state, commands);

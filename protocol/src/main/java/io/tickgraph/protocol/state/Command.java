@@ -127,6 +127,14 @@ public sealed interface Command {
         }
     }
 
+    /** Makes the runs in the commit log read from {@code replacement} those ticks of {@code lostBlob} that it has. */
+    @StoredTag(0x6e41b7d3)
+    record ReplaceHistoryBlob(BlobRef lostBlob, TickHistory.Segment replacement) implements Command {}
+
+    /** Carries a part of a larger command; see {@link CommandParts}. */
+    @StoredTag(0x19c8f25a)
+    record AddPart(String sha256, int index, int partCount, byte[] content) implements Command {}
+
     /** Replaces by a durable page of the {@link RunCatalog} those runs that are unchanged since {@code readSequence}. */
     @StoredTag(5)
     record StoreRuns(long readSequence, BlobRef blob, Set<Long> runIds) implements Command {}

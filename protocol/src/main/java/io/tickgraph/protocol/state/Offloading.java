@@ -15,6 +15,24 @@ final class Offloading {
                 : run;
     }
 
+    static ClusterState replaceHistoryBlob(ClusterState original, Command.ReplaceHistoryBlob command) {
+        TickHistory.Segment replacement = command.replacement();
+        ClusterState state = original;
+        for (RunRecord run : original.runs()) {
+            TickHistory history = run.getHistory();
+            List<TickHistory.Segment> segments = history.storedSegments().stream()
+                    .map(segment -> segment.blob().equals(command.lostBlob())
+                                    && segment.lastTick() <= replacement.lastTick()
+                            ? new TickHistory.Segment(replacement.runId(), replacement.blob(), segment.lastTick())
+                            : segment)
+                    .toList();
+            if (!segments.equals(history.storedSegments())) {
+                state = state.putRun(run.withHistory(new TickHistory(history.chunks(), history.tail(), segments)));
+            }
+        }
+        return state;
+    }
+
     /** Fences the request ids, because the state machine no longer recognizes a repeated submission. */
     static ClusterState storeRuns(ClusterState state, Command.StoreRuns command) {
         Predicate<RunRecord> isStored = run -> command.runIds().contains(run.id())

@@ -6,6 +6,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.CommandParts;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.raft.RatisCommitLog;
 import java.io.IOException;
@@ -43,8 +44,12 @@ final class ClusterGateway {
                 "This coordinator cannot confirm that its state is current: it reaches no quorum");
     }
 
+    static int measureCommand(Command command) {
+        return new ClusterStateMachine().encodeCommand(command).length;
+    }
+
     ClusterState proposeCommand(Command command) {
-        int sizeBytes = new ClusterStateMachine().encodeCommand(command).length;
+        int sizeBytes = measureCommand(command);
         if (sizeBytes > RatisCommitLog.MAX_COMMAND_BYTES) {
             throw new ContentTooLargeResponse("The request needs " + sizeBytes
                     + " bytes in the commit log, the limit is " + RatisCommitLog.MAX_COMMAND_BYTES);
@@ -53,6 +58,13 @@ final class ClusterGateway {
                 PROPOSAL_TIMEOUT,
                 callback -> service.proposeCommand(command, callback),
                 "This coordinator cannot confirm that the change was committed; repeat the request");
+    }
+
+    /** Like {@link #proposeCommand}, without a size limit. Only the resulting state shows whether it had an effect. */
+    ClusterState proposeInParts(Command command) {
+        List<Command> parts = CommandParts.splitCommand(command);
+        parts.subList(0, parts.size() - 1).forEach(this::proposeCommand);
+        return proposeCommand(parts.getLast());
     }
 
     /**
@@ -69,10 +81,16 @@ final class ClusterGateway {
             FenceKey key,
             Predicate<ClusterState> isApplied,
             Function<ClusterState, Command> createCommand) {
-        return proposeFenced(readState(), clientSequence, key, isApplied, state -> {
-            checkDiskSpace(state);
-            return createCommand.apply(state);
-        });
+        return proposeFenced(
+                readState(),
+                clientSequence,
+                key,
+                isApplied,
+                state -> {
+                    checkDiskSpace(state);
+                    return createCommand.apply(state);
+                },
+                this::proposeCommand);
     }
 
     /** Refuses a new run or graph while the disk may lack room for a snapshot of {@code state} and for deletions. */
@@ -93,7 +111,8 @@ final class ClusterGateway {
 
     /**
      * Like {@link #proposeFenced}, for a change that another request can reverse. If the state already has the change, this
-     * still advances the fence, so that an earlier request for the opposite cannot take effect afterwards.
+     * still advances the fence, so that an earlier request for the opposite cannot take effect afterwards. The command
+     * may have any size.
      */
     ClusterState proposeReversible(
             OptionalLong clientSequence,
@@ -105,7 +124,7 @@ final class ClusterGateway {
         if (isApplied.test(state) && !state.isFenced(sequence, List.of(key))) {
             state = proposeCommand(new Command.Fenced(sequence, new Command.AdvanceFence(key), List.of(key)));
         }
-        return proposeFenced(state, clientSequence, key, isApplied, createCommand);
+        return proposeFenced(state, clientSequence, key, isApplied, createCommand, this::proposeInParts);
     }
 
     private ClusterState proposeFenced(
@@ -113,14 +132,15 @@ final class ClusterGateway {
             OptionalLong clientSequence,
             FenceKey key,
             Predicate<ClusterState> isApplied,
-            Function<ClusterState, Command> createCommand) {
+            Function<ClusterState, Command> createCommand,
+            Function<Command, ClusterState> propose) {
         ClusterState state = firstState;
         for (int attempt = 0; !isApplied.test(state); attempt++) {
             long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
             if (attempt == MAX_FENCED_ATTEMPTS || state.isFenced(sequence, List.of(key))) {
                 throw new ServiceUnavailableResponse("A concurrent change preceded this one; repeat the request");
             }
-            state = proposeCommand(new Command.Fenced(sequence, createCommand.apply(state), List.of(key)));
+            state = propose.apply(new Command.Fenced(sequence, createCommand.apply(state), List.of(key)));
         }
         return state;
     }

@@ -27,6 +27,7 @@ final class GraphRoutes {
     private final ClusterGateway cluster;
     private final RunRepository runs;
     private final ClusterBlobs blobs;
+    private final ManifestBudget manifestBudget = new ManifestBudget();
 
     GraphRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs) {
         this.cluster = cluster;
@@ -50,7 +51,8 @@ final class GraphRoutes {
     private void listGraphs(Context context) {
         ClusterState state = cluster.readState();
         context.json(state.graphs().stream()
-                .map(graph -> describeGraph(state, GraphManifest.parseJson(graph.manifestJson())))
+                .map(graph -> manifestBudget.executeTask(
+                        graph, () -> describeGraph(state, GraphManifest.parseJson(graph.manifestJson()))))
                 .toList());
     }
 

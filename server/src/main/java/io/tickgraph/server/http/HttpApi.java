@@ -64,7 +64,7 @@ public final class HttpApi implements AutoCloseable {
             Map<String, String> coordinatorUrls) {
         var cluster = new ClusterGateway(eventLoop, service);
         var blobs = new ClusterBlobs(eventLoop, service, cluster);
-        var runs = new RunRepository(blobs);
+        var runs = new RunRepository(cluster, blobs);
         Javalin server = Javalin.start(config -> {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds users' runs, in the commit log or in the pages of its {@link RunCatalog}. Thread-safe. */
 final class RunRepository {
+    /** A larger record is restored separately, so that it does not count toward the size limit of the request. */
+    private static final long MAX_PREPENDED_BYTES = 1 << 20;
+
     /** A new suspect tick may change the records of any page. */
     private record PageVersion(BlobRef blob, int suspectTickCount) {
         PageVersion(RunCatalog catalog, RunCatalog.Page page) {
@@ -29,11 +32,18 @@ final class RunRepository {
 
     private record DecodedPage(PageVersion version, List<RunRecord> runs) {}
 
+    private final ClusterGateway cluster;
     private final ClusterBlobs blobs;
+
+    /** These bound the heap of concurrent requests, since a record may have 64 MiB. */
+    private final Object decodingMonitor = new Object();
+
+    private final Object restorationMonitor = new Object();
     private final Map<PageVersion, List<RunStatus>> statusesByPage = new ConcurrentHashMap<>();
     private volatile @Nullable DecodedPage lastPage;
 
-    RunRepository(ClusterBlobs blobs) {
+    RunRepository(ClusterGateway cluster, ClusterBlobs blobs) {
+        this.cluster = cluster;
         this.blobs = blobs;
     }
 
@@ -69,13 +79,42 @@ final class RunRepository {
                 .toList();
     }
 
-    /** Returns {@code command}, preceded by the restoration of the run if it has left the commit log. */
+    /**
+     * Returns {@code command}, preceded by the restoration of the run if it has left the commit log. A large record is
+     * restored before this method returns, and may leave again before {@code command} is applied.
+     */
     Command prependRestoration(ClusterState state, long runId, Command command) {
+        Command.RestoreRuns restoration = findRestoration(state, runId).orElse(null);
+        if (restoration == null) {
+            return command;
+        }
+        if (restoration.runs().getFirst().estimateSizeBytes() <= MAX_PREPENDED_BYTES
+                && ClusterGateway.measureCommand(restoration) <= MAX_PREPENDED_BYTES) {
+            return new Command.Batch(List.of(restoration, command));
+        }
+        restoreLargeRun(runId);
+        return command;
+    }
+
+    private Optional<Command.RestoreRuns> findRestoration(ClusterState state, long runId) {
         return state.catalog()
                 .findPage(runId)
-                .<Command>map(page -> new Command.Batch(
-                        List.of(new Command.RestoreRuns(page.blob(), List.of(requireRun(state, runId))), command)))
-                .orElse(command);
+                .map(page -> new Command.RestoreRuns(page.blob(), List.of(requireRun(state, runId))));
+    }
+
+    private void restoreLargeRun(long runId) {
+        synchronized (restorationMonitor) {
+            ClusterState state = cluster.readState();
+            findRestoration(state, runId).ifPresent(restoration -> {
+                // Without this limit, requests could restore records faster than the leader moves them out again.
+                if (state.estimateSizeBytes() + restoration.runs().getFirst().estimateSizeBytes()
+                        > ClusterState.MAX_SIZE_BYTES) {
+                    throw new ServiceUnavailableResponse("The commit log has no room for the record of run " + runId
+                            + "; repeat the request after other runs have ended");
+                }
+                cluster.proposeInParts(restoration);
+            });
+        }
     }
 
     private Stream<RunStatus> streamCatalog(RunCatalog catalog) {
@@ -103,6 +142,16 @@ final class RunRepository {
     }
 
     private List<RunRecord> readPage(RunCatalog catalog, RunCatalog.Page page) {
+        DecodedPage decoded = lastPage;
+        if (decoded != null && decoded.version().equals(new PageVersion(catalog, page))) {
+            return decoded.runs();
+        }
+        synchronized (decodingMonitor) {
+            return decodePage(catalog, page);
+        }
+    }
+
+    private List<RunRecord> decodePage(RunCatalog catalog, RunCatalog.Page page) {
         var version = new PageVersion(catalog, page);
         DecodedPage decoded = lastPage;
         if (decoded == null || !decoded.version().equals(version)) {

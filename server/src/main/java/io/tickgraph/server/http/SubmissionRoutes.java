@@ -211,7 +211,7 @@ final class SubmissionRoutes {
         if (ownerBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION - state.estimateSizeBytes()) {
             throw new ConflictResponse("The runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
                     + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some."
-                    + " An ended run whose record exceeds 8 MiB stays in the commit log until it is deleted");
+                    + " An ended run whose record exceeds 64 MiB stays in the commit log until it is deleted");
         }
     }
 
@@ -256,8 +256,9 @@ final class SubmissionRoutes {
                 jars,
                 Set.of());
         ModelValidator.Result result = manifestBudget.executeTask(graph, () -> validator.validateModel(engine));
-        Set<Long> absentIds =
-                checksVertexIds ? vertexIdChecker.findAbsentIds(result.requiredVertexIds(), graph) : Set.of();
+        Set<Long> absentIds = checksVertexIds && !result.requiredVertexIds().isEmpty()
+                ? vertexIdChecker.findAbsentIds(result.requiredVertexIds(), graph)
+                : Set.of();
         // Only the model can name the key of an absent id, so the error comes from a second validation.
         return (absentIds.isEmpty()
                         ? result

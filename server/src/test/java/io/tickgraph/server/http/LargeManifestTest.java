@@ -1,6 +1,6 @@
 package io.tickgraph.server.http;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphDirectory;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LargeManifestTest {
-    /** Expected to fail: see journal/bug-imported-graph-too-large-to-upload.md. A registration parses no shard file. */
+    /** A registration parses no shard file. */
     @Test
     void registersGraphWithManyLabels(@TempDir Path directory) throws Exception {
         Path graphDirectory = directory.resolve("graph");
@@ -42,10 +42,15 @@ class LargeManifestTest {
                     "/api/v1/blobs/" + graph.shards().getFirst().sha256(),
                     GraphDirectory.getShardPath(graphDirectory, 0));
 
-            expectFailure(
-                    AssertionError.class,
-                    "bytes in the commit log, the limit is",
-                    () -> api.assertStatus(200, "POST", "/api/v1/graphs", manifest));
+            String graphId = api.assertStatus(200, "POST", "/api/v1/graphs", manifest)
+                    .path("graph_id")
+                    .asText();
+
+            assertEquals(
+                    graphId,
+                    GraphManifest.parseJson(api.assertStatus(200, "GET", "/api/v1/graphs/" + graphId)
+                                    .toString())
+                            .graphId());
         }
     }
 }
