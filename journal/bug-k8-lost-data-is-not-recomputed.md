@@ -2,15 +2,17 @@
 
 **Found by** the earlier work on [lost blobs](lost-blobs.md), which documented it.
 
-**Symptom.** If every copy of a history blob is lost after the run that produced it was deleted, its forks cannot read the shared
-ticks, and a fork inside them fails. Also reported, but not reproduced: a history blob of 0.1.0 is not restored; a lost snapshot
-cannot be recomputed after a release corrects a model rule; an ended run whose recovery failed twice is never recovered; and the
-results of an old jar are unreadable if its `configure` needs a missing file.
+**Symptom.** Reported, but not reproduced: a lost snapshot cannot be recomputed after a release corrects a model rule; an ended
+run whose recovery failed twice is never recovered; and the results of an old jar are unreadable if its `configure` needs a
+missing file. A lost history blob is not restored if its SHA-256 cannot be reproduced and the run has no snapshot at its last
+tick, or if 0.1.0 wrote it across a fork's tick.
 
-**Cause.** A history blob is restored by recomputing the run that produced it.
+**Cause.** A recomputation needs the rules that produced the ticks, and a hash that verifies it.
 
-**Fix.** Not attempted. Every coordinator and three workers hold a history blob.
+**Fix.** [The history of a deleted parent, or of 0.1.0](bug-k8-deleted-parents-history.md), is now restored. The rest was not
+attempted. Every coordinator and three workers hold a history blob.
 
-**Test.** `StoredHistoryTest.restoresHistoryThatAForkSharesWithItsDeletedParent`, expected to fail.
+**Test.** `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` checks that a fork without such a hash fails with the
+reason.
 
 **Cost.** None.

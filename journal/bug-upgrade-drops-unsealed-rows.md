@@ -14,5 +14,4 @@ rule, which the models do not keep.
 
 **Test:** `UpgradeCheckTest`, `StoredStateTest`.
 
-**Cost:** each start reads the latest snapshot file once more. The check of a jar of 0.1.0 is made only by the coordinators that
-hold the jar.
+**Cost:** each start reads the latest snapshot file once more. The check of jars [was incomplete](bug-upgrade-of-old-jar-run-drops-rows.md).
