@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Decides which lost history blobs are recomputed. The run that stored a blob has all of its ticks. If it cannot restore
- * them, each fork recomputes those that it shares.
+ * Decides which lost history blobs are recomputed. The run that stored a blob has all of its ticks. After its
+ * deletion, each fork recomputes those that it shares.
  */
 final class HistoryRestoration {
     private HistoryRestoration() {}
@@ -27,39 +27,25 @@ final class HistoryRestoration {
 
     /** Returns whether the lost blob of {@code segment} is being recomputed, or will be. */
     static boolean isPending(ClusterState state, TickHistory.Segment segment) {
-        return isRestoredByOwner(state, segment)
+        return state.catalog().findPage(segment.runId()).isPresent()
                 || state.runs().stream()
                         .anyMatch(run -> findRestoration(state, run, segment.blob()::equals)
                                 .isPresent());
     }
 
-    private static boolean isRestoredByOwner(ClusterState state, TickHistory.Segment segment) {
-        return state.findRun(segment.runId())
-                .map(owner -> findSegmentRecomputation(
-                                state, owner, own -> own.blob().equals(segment.blob()))
-                        .isPresent())
-                .orElseGet(() -> state.catalog().findPage(segment.runId()).isPresent());
+    private static boolean isDeleted(ClusterState state, long runId) {
+        return state.findRun(runId).isEmpty() && state.catalog().findPage(runId).isEmpty();
     }
 
     /** A failed recomputation fails a fork that awaits its snapshot, so such a fork leaves shared blobs to others. */
     private static Optional<Command.Recompute> findRestoration(
             ClusterState state, RunRecord run, Predicate<BlobRef> isLost) {
-        return findSegmentRecomputation(
-                state,
-                run,
-                segment -> isLost.test(segment.blob())
-                        && (segment.runId() == run.id()
-                                || !(run.isInternal()
-                                        || run.isAwaitingSnapshot()
-                                        || isRestoredByOwner(state, segment))));
-    }
-
-    private static Optional<Command.Recompute> findSegmentRecomputation(
-            ClusterState state, RunRecord run, Predicate<TickHistory.Segment> isSelected) {
+        boolean restoresSharedBlobs = !run.isInternal() && !run.isAwaitingSnapshot();
         int firstTick = 0;
         for (TickHistory.Segment segment : run.getHistory().storedSegments()) {
             int lastTick = segment.lastTick();
-            if (isSelected.test(segment)
+            if (isLost.test(segment.blob())
+                    && (segment.runId() == run.id() || (restoresSharedBlobs && isDeleted(state, segment.runId())))
                     && !run.lifecycle().isSuspect(lastTick)
                     && run.getSpec().limitToScenario(firstTick, lastTick) == lastTick
                     && streamAttempts(state, run, lastTick).noneMatch(HistoryRestoration::hasFailedTwice)) {
