@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -79,6 +80,28 @@ final class SegmentContent {
         return unwrittenOffset < endOffset
                 && IntStream.range(validBytes + 1, unwrittenOffset).noneMatch(this::isIntactPayload)
                 && !hasSingleBitError(validBytes, endOffset);
+    }
+
+    /**
+     * Returns the content with a correct checksum, if the first invalid entry lacks only one bit of its last byte, which
+     * starts a sector of zeros. That is a torn write or a flipped bit, and the payload is intact in both cases.
+     */
+    Optional<byte[]> findCompletedContent() {
+        long endOffset = findEntryEnd(validBytes);
+        if (validBytes == 0 || !isChecksumInRange(validBytes, endOffset)) {
+            return Optional.empty();
+        }
+        int lastOffset = (int) endOffset - 1;
+        int syndrome = computeSyndrome(validBytes, (int) endOffset);
+        if (lastOffset % SECTOR_BYTES != 0
+                || findZeroSector(lastOffset) != lastOffset
+                || Integer.bitCount(syndrome) != 1
+                || syndrome >>> Byte.SIZE != 0) {
+            return Optional.empty();
+        }
+        byte[] completed = content.clone();
+        completed[lastOffset] = (byte) syndrome;
+        return Optional.of(completed);
     }
 
     /** Returns the end offset that the size of the entry at {@code offset} implies, which may exceed the content. */

@@ -97,6 +97,15 @@ final class SegmentRepair {
         var content = new SegmentContent(Files.readAllBytes(segment.file()));
         boolean isOpen = segment.endIndex().isEmpty();
         if (isOpen && content.hasInvalidEntry()) {
+            byte[] completed = content.findCompletedContent().orElse(null);
+            if (completed != null) {
+                LOGGER.info(
+                        "Completing the checksum of the entry at offset={} of {}",
+                        content.getValidBytes(),
+                        segment.file());
+                PrivateFiles.writeAtomically(segment.file(), completed);
+                return selectEntries(segment);
+            }
             if (!content.isTornWrite()) {
                 throw new IOException(segment.file() + " is corrupt at offset=" + content.getValidBytes());
             }

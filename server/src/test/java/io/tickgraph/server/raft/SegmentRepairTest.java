@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.LogLineage;
 import io.tickgraph.server.security.ClusterCredentials;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
@@ -21,11 +22,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -157,6 +160,38 @@ class SegmentRepairTest {
 
                 assertArrayEquals(acknowledged, Files.readAllBytes(file), "offset=" + offset);
                 assertArrayEquals(content, Files.readAllBytes(logDirectory.resolve("last-torn-segment")));
+            }
+        }
+    }
+
+    /** The same bytes result from a flipped bit in an acknowledged entry, so the entry must be kept. */
+    @Test
+    void completesEntryThatLacksOnlyOneBitOfItsLastByte() throws Exception {
+        Path file = logDirectory.resolve("log_inprogress_0");
+        byte[] complete = createSegmentWithOneBitInItsLastSector();
+        Files.write(file, Arrays.copyOf(Arrays.copyOf(complete, complete.length - 1), 4096));
+
+        SegmentRepair.repairSegments(logDirectory, NO_SNAPSHOT);
+
+        assertArrayEquals(complete, Files.readAllBytes(file));
+    }
+
+    private static byte[] createSegmentWithOneBitInItsLastSector() throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            LogEntryProto.Builder entry = createEntry(1 + attempt / 512, 0).toBuilder();
+            entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(new byte[attempt % 512]));
+            var output = new ByteArrayOutputStream();
+            entry.build().writeDelimitedTo(output);
+            var checksum = new CRC32C();
+            checksum.update(output.toByteArray());
+            ByteBuffer header = SegmentedRaftLogFormat.getHeaderBytebuffer();
+            int sizeBytes = header.remaining() + output.size() + Integer.BYTES;
+            if (sizeBytes == 513 && Long.bitCount(checksum.getValue() & 0xFF) == 1) {
+                return ByteBuffer.allocate(sizeBytes)
+                        .put(header)
+                        .put(output.toByteArray())
+                        .putInt((int) checksum.getValue())
+                        .array();
             }
         }
     }
