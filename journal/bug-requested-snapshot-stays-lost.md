@@ -15,7 +15,7 @@ replicas are not discarded for another run, and the drain of an unreachable work
 of any irreproducible run if a reproducible one had equal files.
 
 The final snapshots of other runs are still evicted when disks run short, because the alternative is a cluster that
-[pauses for good](lost-blobs.md#eviction). The sizing page promised to keep them; a scenario gets that by listing its last tick.
+[pauses for good](lost-blobs.md#eviction). A scenario keeps its final snapshot by listing its last tick.
 
 **Test.** `StoredDataTest.restoresRequestedSnapshotThatACrashInterrupts` and `restoresRequestedSnapshotWithoutCopies`;
 `ClusterStateMachineTest.reliesOnRecomputingAJarOnlyIfItsTicksWereReplayed`.

@@ -50,7 +50,10 @@ final class ArchiveRoutes {
         }
         ClusterState started = findRecomputation(state, run, tick).isPresent()
                 ? state
-                : cluster.proposeCommand(runs.prependRestoration(state, run.id(), createRecomputation(run, tick)));
+                : cluster.proposeCommand(runs.prependRestoration(
+                        state,
+                        run.id(),
+                        skipMissingSnapshots(run, Command.Recompute.createForSnapshot(run.id(), tick))));
         // A recomputation that this request has created is queued only for a moment.
         boolean isNew = started.sequence() > state.sequence();
         String missingReason = snapshot == null ? "" : describeMissing(snapshot.shards());
@@ -64,11 +67,12 @@ final class ArchiveRoutes {
                 .orElseGet(() -> createPending(tick, -1, missingReason));
     }
 
-    private Command createRecomputation(RunRecord run, int tick) {
-        Set<BlobRef> missingBlobs = Set.copyOf(blobs.findMissing(run.archive().truncateAfter(tick).snapshots().stream()
-                .flatMap(snapshot -> snapshot.shards().stream())
-                .toList()));
-        return Command.Recompute.createForSnapshot(run.id(), tick).skipMissingSnapshots(run, missingBlobs::contains);
+    private Command skipMissingSnapshots(RunRecord run, Command.Recompute command) {
+        Set<BlobRef> missingBlobs =
+                Set.copyOf(blobs.findMissing(run.archive().truncateAfter(command.tick()).snapshots().stream()
+                        .flatMap(snapshot -> snapshot.shards().stream())
+                        .toList()));
+        return command.skipMissingSnapshots(run, missingBlobs::contains);
     }
 
     private OutputStatus listOutputs(Context context) {
@@ -92,7 +96,29 @@ final class ArchiveRoutes {
         if (!isReady) {
             state.getRecomputations(run, Submission.Goal.OUTPUTS).forEach(ArchiveRoutes::checkNotFailed);
         }
+        OutputCoverage.TickRange end = OutputCoverage.findUnverifiedEnd(run).orElse(null);
+        if (isReady && end != null) {
+            // Without a recomputation nothing can tell, and the rows are probably complete.
+            isReady = !ensureRecomputation(state, run, end);
+            reason = "An earlier release may have lost the output rows of the ticks "
+                    + (parts.getLast().lastTick() + 1) + ".." + end.lastTick()
+                    + (isReady ? ", if they had any, and they cannot be recomputed" : ", which are being recomputed");
+        }
         return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
+    }
+
+    /** Starts a recomputation of the outputs of {@code ticks} unless one is in progress. Returns false if it is impossible. */
+    private boolean ensureRecomputation(ClusterState state, RunRecord run, OutputCoverage.TickRange ticks) {
+        List<RunRecord> recomputations = state.getRecomputations(run, Submission.Goal.OUTPUTS);
+        if (!run.lifecycle().recomputesOutputs() || recomputations.stream().anyMatch(ArchiveRoutes::hasFailedTwice)) {
+            return false;
+        }
+        if (recomputations.isEmpty()) {
+            var purpose = new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, ticks.firstTick());
+            cluster.proposeCommand(runs.prependRestoration(
+                    state, run.id(), skipMissingSnapshots(run, new Command.Recompute(purpose, ticks.lastTick()))));
+        }
+        return true;
     }
 
     private String describeMissing(List<BlobRef> required) {
@@ -117,10 +143,15 @@ final class ArchiveRoutes {
     }
 
     private static void checkNotFailed(RunRecord recomputation) {
-        if (recomputation.lifecycle().hasFailure() && recomputation.submission().isRetry()) {
+        if (hasFailedTwice(recomputation)) {
             throw new InternalServerErrorResponse(
                     "Cannot recompute tick " + recomputation.getSpec().finalTick() + ": "
                             + recomputation.lifecycle().getReason());
         }
+    }
+
+    private static boolean hasFailedTwice(RunRecord recomputation) {
+        return recomputation.lifecycle().hasFailure()
+                && recomputation.submission().isRetry();
     }
 }

@@ -13,11 +13,19 @@ import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.protocol.state.WorkerRecord;
+import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.RunSpecs;
+import io.tickgraph.storage.BlobRef;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +35,24 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that confirm stored data, or must not be overtaken by a delayed request. */
 @Timeout(120)
 class StoredDataRoutesTest {
     private static final String GRAPHS = "/api/v1/graphs";
+    private static final int LAST_TICK = 20;
+    private static final String EPIDEMIC_SCENARIO = """
+            ticks = 100000000
+            [model]
+            name = "epidemic"
+            states = ["S", "I"]
+            transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.1 }]
+            transitions = [{ from = "I", to = "S", dwell = { distribution = "geometric", mean = 5 } }]
+            seeds = [{ tick = 0, state = "I", fraction = 0.3 }]
+            outputs = { transitions = true }
+            """;
 
     @TempDir
     private static Path directory;
@@ -141,6 +162,86 @@ class StoredDataRoutesTest {
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recomputesTicksAfterLastPartOfAnEarlierRelease(boolean isRecomputable) throws Exception {
+        long sourceId = submitRun(isRecomputable ? 8 : 9, EPIDEMIC_SCENARIO);
+        String run = "/api/v1/runs/" + sourceId;
+        api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= LAST_TICK);
+        api.assertStatus(200, "POST", run + "/pause");
+        api.waitUntil(
+                "GET", run + "/outputs", status -> status.path("output_tick").asInt() >= LAST_TICK);
+        long runId = storeRunWithoutLastParts(sourceId, isRecomputable);
+        JsonNode outputs = api.waitUntil(
+                "GET",
+                "/api/v1/runs/" + runId + "/outputs",
+                status -> status.path("ready").asBoolean());
+        assertEquals(
+                isRecomputable ? LAST_TICK : 5,
+                outputs.path("parts").findValues("last_tick").getLast().asInt());
+        assertEquals(isRecomputable, !outputs.path("reason").asText().contains("ticks 6..20"), outputs::toString);
+        api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
+        api.assertStatus(204, "DELETE", run);
+    }
+
+    @Test
+    void refusesDrainThatLeavesOneMachineToVerifyAll() throws Exception {
+        applyCommand(new Command.RegisterWorkers(List.of(new WorkerRecord("second", "machine-2"))));
+        long runId = submitRun(10, "ticks = 10\nverify = 'all'\n[model]\nname = 'signal-audit'");
+        JsonNode error = api.assertStatus(409, "POST", "/api/v1/workers/worker/drain");
+        assertTrue(error.toString().contains("Run " + runId + " has verify"), error::toString);
+        api.assertStatus(204, "POST", "/api/v1/workers/second/drain");
+        api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
+    }
+
+    /** Stores the first ticks of a run as format version 3 could leave it: without a snapshot, and without parts after tick 5. */
+    private static long storeRunWithoutLastParts(long sourceId, boolean isRecomputable) throws Exception {
+        var ticks = new ArrayList<TickSummary>();
+        for (JsonNode node : api.assertStatus(200, "GET", "/api/v1/runs/" + sourceId + "/ticks?to=" + LAST_TICK)) {
+            CommittedTick tick = ApiJson.MAPPER.treeToValue(node, CommittedTick.class);
+            long[] counters =
+                    tick.counters().values().stream().mapToLong(Long::longValue).toArray();
+            ticks.add(new TickSummary(tick.tick(), Long.parseUnsignedLong(tick.digest(), 16), counters, 0, 0, 1));
+        }
+        JsonNode part = api.assertStatus(200, "GET", "/api/v1/runs/" + sourceId + "/outputs")
+                .at("/parts/0/blob");
+        RunSpec source = api.getCommitLog()
+                .getLocalState()
+                .findRun(sourceId)
+                .orElseThrow()
+                .getSpec();
+        var spec = new RunSpec(
+                source.graphId(),
+                source.scenarioJson().replace("\"format_version\":4", "\"format_version\":3"),
+                Optional.empty(),
+                source.globalPlan(),
+                LAST_TICK,
+                List.of(),
+                false,
+                source.stateBytes(),
+                source.memoryBytes(),
+                Optional.empty());
+        long runId = api.getCommitLog().getLocalState().nextRunId();
+        applyCommand(new Command.Batch(List.of(
+                new Command.SubmitRun("copy-" + runId, 0, spec, 1, Optional.empty()),
+                new Command.AdmitRun(runId, List.of()),
+                new Command.UpdateRun(
+                        runId,
+                        0,
+                        1,
+                        List.of(
+                                new RunChange.Commit(
+                                        ticks,
+                                        new Frontier(LAST_TICK, new long[0], List.of(), 0, 0, LAST_TICK),
+                                        TickTimings.ZERO),
+                                new RunChange.SealOutputs(
+                                        0, 5, List.of(ApiJson.MAPPER.treeToValue(part, BlobRef.class))),
+                                new RunChange.SealOutputs(6, LAST_TICK, List.of()),
+                                new RunChange.Complete(),
+                                isRecomputable ? new RunChange.Retire() : new RunChange.Fail("failed"))))));
+        return runId;
+    }
+
     private static void applyCommand(Command command) {
         var result = new CompletableFuture<Optional<ClusterState>>();
         api.getCommitLog().propose(command, result::complete);
@@ -163,11 +264,11 @@ class StoredDataRoutesTest {
     }
 
     private static long submitRun(long seed) throws Exception {
-        Map<String, String> request = Map.of(
-                "graph_id",
-                registerGraph(seed).graphId(),
-                "scenario_toml",
-                "ticks = 100000000\n[model]\nname = \"signal-audit\"\n");
+        return submitRun(seed, "ticks = 100000000\n[model]\nname = \"signal-audit\"\n");
+    }
+
+    private static long submitRun(long seed, String scenarioToml) throws Exception {
+        Map<String, String> request = Map.of("graph_id", registerGraph(seed).graphId(), "scenario_toml", scenarioToml);
         return api.assertStatus(200, "POST", "/api/v1/runs", request)
                 .path("run_id")
                 .asLong();
