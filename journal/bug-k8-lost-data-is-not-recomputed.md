@@ -2,15 +2,16 @@
 
 **Found by** the earlier work on [lost blobs](lost-blobs.md), which documented it.
 
-**Symptom.** Reported, but not reproduced: a lost snapshot cannot be recomputed after a release corrects a model rule; an ended
-run whose recovery failed twice is never recovered; and the results of an old jar are unreadable if its `configure` needs a
+**Symptom.** Reported, but not reproduced: a lost snapshot cannot be recomputed after a release corrects a model rule; a cancelled
+run whose recovery failed twice keeps no unsealed rows; and the results of an old jar are unreadable if its `configure` needs a
 missing file. A lost history blob is not restored if its SHA-256 cannot be reproduced and the run has no snapshot at its last
 tick, or if 0.1.0 wrote it across a fork's tick.
 
 **Cause.** A recomputation needs the rules that produced the ticks, and a hash that verifies it.
 
-**Fix.** [The history of a deleted parent, or of 0.1.0](bug-k8-deleted-parents-history.md), is now restored. The rest was not
-attempted. Every coordinator and three workers hold a history blob.
+**Fix.** [The history of a deleted parent, or of 0.1.0](bug-k8-deleted-parents-history.md), is now restored. So are
+[requested snapshots](bug-requested-snapshot-stays-lost.md) and [other ended runs whose recovery failed](bug-failed-repair-is-never-repeated.md).
+A schema that was never stored can come only from the jar, and a corrected rule is no longer in the code. Every coordinator and three workers hold a history blob.
 
 **Test.** `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` checks that a fork without such a hash fails with the
 reason.
