@@ -13,7 +13,8 @@ least 64 MiB, the tick waits while the write frees pages. The same case then pea
 
 That estimate is too low for a tick that writes far more than the one before, and for a slice of a replay. So the write barrier
 enforces the share, plus 32 MiB: beyond it, it aborts the capture and frees its memory. The executor's next capture assumes that
-every tick rewrites everything, so it cannot be aborted, and the log cannot fill the disk.
+every tick rewrites everything, so it cannot be aborted, and the log cannot fill the disk. The process of a jar that rewrites
+512 MB every 200 ticks peaked at 1,068 MiB before and at 679 MiB after. With a rewrite every 700 ticks, one of them during a snapshot, it peaked at 823 MiB. Each was measured once.
 
 Blocking in the write barrier would hold a compute thread that other runs need. Always assuming the worst would stop a shard with
 few writes for most of each checkpoint, which is up to 47 s for 3 GB at the default budget.
