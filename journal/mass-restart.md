@@ -46,3 +46,15 @@ By mistake, two other local runs shared the cores during the recovery of 30.6 s.
 
 Balancing replays unbalances ticks: one recovery ended with 5 to 76 primaries per worker, which migrations then have to correct. A shard whose other
 holders never return keeps one available replica for up to 20 s longer; no tick is committed with one.
+
+## Timers or overloaded cores
+
+`signal-audit` on 3,000 people in 24 shards, with two coordinators and four workers on four cores. All workers were stopped, killed and started again, twice each way.
+
+| Seconds from the start to the next commit | Disks kept | Disks erased |
+|---|---|---|
+| No other cluster on those cores | 6.8, 7.5 | 14.4, 13.7 |
+| Beside a second cluster that executes a jar | 18.6, 11.9 | 30.8, 24.9 |
+
+The time about doubles with the load, and no trial failed to resume. After the loss of the disks, 5 s are the deliberate delay before a recomputation.
+These shards are tiny, so the figures say nothing about the stalls of 41 s above and of [138 s](backups.md), which were not repeated at their sizes.

@@ -69,8 +69,12 @@ final class Reservations {
         long memoryBytes = capacity.getMemoryDemand(run, Math.max(poolIndexes.length, getMinMachineCount(run)));
         long availableBytes = getAvailableMemoryBytes(run, memoryBytes);
         int[] allIndexes = IntStream.range(0, freeMemoryBytes.length).toArray();
-        if (memoryBytes > availableBytes || !hasMemory(run, allIndexes)) {
+        if (memoryBytes > availableBytes) {
             return Optional.of(formatShortage("memory", memoryBytes, availableBytes));
+        }
+        if (!hasMemory(run, allIndexes)) {
+            return Optional.of("Waiting for memory: the run needs " + ClusterCapacity.formatSize(memoryBytes)
+                    + ", and its shards do not fit into the unreserved memory of the individual machines.");
         }
         return hasDisk(run, allIndexes)
                 ? capacity.processes.describeShortage(run, getMinMachineCount(run), reservedProcessBytesByWorker)

@@ -807,6 +807,25 @@ class AdmissionTest {
         assertActiveRuns(1, 2);
     }
 
+    @Test
+    void saysIfTheUnreservedMemorySufficesOnlyInTotal() {
+        IntStream.range(0, 3).forEach(_ -> submitRun(60));
+        List<WorkerView> workers = Stream.of("a", "b", "c")
+                .map(name -> new WorkerView(
+                        new NodeIdentity(name, name, name, 1),
+                        true,
+                        new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, MIB, 1000 * MIB, 1, 0, List.of())))
+                .toList();
+        long waitingId = submitRun(60);
+        AdmissionPlanner.Plan plan = AdmissionPlanner.planAdmissions(
+                fixture.state,
+                workers,
+                timers,
+                (_, run) -> List.of(workers.get((int) run.id() - 1).identity().name()),
+                0);
+        assertReason(plan.entriesByRun(), waitingId, "its shards do not fit");
+    }
+
     private void runSchedulerFor(int durationSeconds) {
         for (int second = 0; second < durationSeconds; second++) {
             resolveOvercommitAfter(1);
