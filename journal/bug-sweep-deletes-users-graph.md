@@ -2,13 +2,14 @@
 
 **Found by** the independent test of the clients, by a model.
 
-**Symptom**. A graph with one shard that a user had uploaded was gone after a sweep of the same network with four shards.
+**Symptom.** A graph with one shard that a user had uploaded was gone after a sweep of the same network with four shards.
 
-**Cause**. The sweep's merged copy has the same id, and any id but the input's was taken for the sweep's own.
+**Cause.** The sweep's merged copy has the same id, and any id but the input's was taken for the sweep's own.
 
-**Fix**. The sweep records in `runs/` that it added the graph, and deletes it only then. A user's upload of the same graph
-between the sweep's upload and its deletion still cannot be told from none, because the cluster records no owner.
+**Fix.** The sweep records in `runs/` that it added the graph, and at which sequence of the commit log. It deletes the graph only
+if no registration has followed; a repeated one advances the graph's fence. The first fix recorded only the addition, and still
+deleted a graph that a user uploaded later.
 
-**Test**. `SweepCommandTest.forksAtTheThresholdWithEqualResultsOnACluster`.
+**Test.** `SweepCommandTest.forksAtTheThresholdWithEqualResultsOnACluster`.
 
-**Cost**. If several sweeps share a copy, it can stay until `graph delete`.
+**Cost.** If several sweeps share a copy, or 4,096 later fences have displaced its own, it stays until `graph delete`.

@@ -8,6 +8,7 @@ import io.tickgraph.cli.run.RunWatcher;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.ClusterStatus;
+import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.util.List;
@@ -128,9 +129,18 @@ final class ClusterBackend implements RunBackend {
         }
     }
 
-    void deleteGraphIfUnused() throws IOException {
-        if (client.listGraphs().stream().anyMatch(graph -> graph.graphId().equals(graphId) && graph.runCount() == 0)) {
-            client.deleteGraph(graphId);
+    /** Keeps a graph that someone may have uploaded again after the sweep's own {@code registrationSequence}. */
+    void deleteGraphIfUnused(String registrationSequence) throws IOException {
+        for (GraphStatus graph : client.listGraphs()) {
+            if (!graph.graphId().equals(graphId) || graph.runCount() > 0) {
+                continue;
+            }
+            if (Long.toString(graph.registrationSequence()).equals(registrationSequence)) {
+                client.deleteGraph(graphId);
+            } else {
+                messageListener.accept("The graph's copy stays on the cluster, since someone may have uploaded it too."
+                        + " To remove it: tickgraph graph delete " + graphId);
+            }
         }
     }
 

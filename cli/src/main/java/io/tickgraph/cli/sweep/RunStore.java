@@ -71,7 +71,7 @@ final class RunStore {
         }
     }
 
-    /** Returns the file whose existence records that this sweep added the graph {@code graphId} to a cluster. */
+    /** Returns the file that records at which sequence this sweep added the graph {@code graphId} to a cluster. */
     Path getGraphMarker(String graphId) throws IOException {
         return directory.resolve(".graph-" + readSweepId() + "-" + graphId);
     }

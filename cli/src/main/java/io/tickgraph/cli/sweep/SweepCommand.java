@@ -14,6 +14,7 @@ import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.InputChecks;
+import io.tickgraph.server.api.GraphStatus;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -131,7 +132,7 @@ public final class SweepCommand implements Callable<Integer> {
             if (deletesRuns) {
                 backend.deleteRuns();
                 if (!graphId.equals(models.getGraph().graphId()) && Files.exists(store.getGraphMarker(graphId))) {
-                    backend.deleteGraphIfUnused();
+                    backend.deleteGraphIfUnused(Files.readString(store.getGraphMarker(graphId)));
                     Files.delete(store.getGraphMarker(graphId));
                 }
             }
@@ -151,11 +152,13 @@ public final class SweepCommand implements Callable<Integer> {
             // The copy has the id of any other graph with the same content and one shard, which a user may have
             // uploaded.
             String graphId = GraphDirectory.readManifest(merged.directory()).graphId();
-            if (client.listGraphs().stream()
-                    .noneMatch(stored -> stored.graphId().equals(graphId))) {
-                Files.write(store.getGraphMarker(graphId), new byte[0]);
+            boolean isNew = client.listGraphs().stream()
+                    .noneMatch(stored -> stored.graphId().equals(graphId));
+            GraphStatus uploaded = StoredGraphCommands.uploadGraph(client, merged.directory());
+            if (isNew) {
+                Files.writeString(store.getGraphMarker(graphId), Long.toString(uploaded.registrationSequence()));
             }
-            return StoredGraphCommands.uploadGraph(client, merged.directory()).graphId();
+            return graphId;
         }
     }
 

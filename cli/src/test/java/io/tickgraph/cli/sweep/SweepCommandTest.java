@@ -106,6 +106,14 @@ class SweepCommandTest {
             cluster.getClient().uploadGraph(directory.resolve("one-shard"), TransferListener.NONE);
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(1, cluster.getClient().listGraphs().size());
+
+            // The user's upload follows the sweep's.
+            cluster.getClient()
+                    .deleteGraph(cluster.getClient().listGraphs().getFirst().graphId());
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            cluster.getClient().uploadGraph(directory.resolve("one-shard"), TransferListener.NONE);
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
+            assertEquals(1, cluster.getClient().listGraphs().size());
         }
         runner.assertSameFiles("local", "remote", SWEEP_FILES);
         for (String[] run : runs) {

@@ -56,6 +56,14 @@ public record ClusterState(
                         .anyMatch(fence -> keys.contains(fence.key()));
     }
 
+    /** Returns the last sequence at which {@code key} was fenced, or an upper bound if that fence has been dropped. */
+    public long findFenceSequence(FenceKey key) {
+        return fences.stream()
+                .filter(fence -> fence.key().equals(key))
+                .mapToLong(Fence::sequence)
+                .reduce(fenceSequence, Math::max);
+    }
+
     /** Returns whether all commands so far have format version 1, whose rules then apply. */
     public boolean isVersionOne() {
         return formatVersion == 0;

@@ -121,7 +121,8 @@ final class GraphRoutes {
                 manifest.edgeCount(),
                 manifest.shardCount(),
                 manifest.computeSizeBytes(),
-                listRunIds(state, manifest.graphId()).size());
+                listRunIds(state, manifest.graphId()).size(),
+                state.findFenceSequence(FenceKey.forGraph(manifest.graphId())));
     }
 
     private List<Long> listRunIds(ClusterState state, String graphId) {
