@@ -25,3 +25,7 @@ CRC32C. The fan-in classes, the globals of early work and the state of a local r
 **Cost** One multiplication per written value and per verified word. `EngineBenchmark` with 1.5 million people, on two
 threads of a loaded machine, alternating: `endemic` took 13.0, 12.3 and 9.5 ms of CPU time per tick instead of 12.3, 11.4 and 11.0,
 of which verification took about 0.43 instead of 0.15. One run of `dense` took 175 ms, against 149 and 159.
+
+The reverse index, which only directed graphs have, takes 8 instead of 4 bytes per vertex and local edge. On a directed graph of 200,000
+people, on one thread of a loaded machine, alternating, `endemic` took 10.6, 9.3 and 14.0 ms of CPU time per tick instead of 11.5, 11.7
+and 9.8. The noise is larger than the effect.
