@@ -9,6 +9,7 @@ an order that differs between processes. Only a second execution could notice.
 
 **Fix** They are checked from scenario version 4. A stored run keeps the old list, because it may have used them without depending
 on the order. The `super` calls of `keySet`, `iterator` and `spliterator` stay unchecked, since the check itself calls these methods.
+An iteration inside the JDK, as in `String.format`, is still left to the second execution.
 
 **Test** Seven expressions in `ModelDeterminismTest`.
 

@@ -23,13 +23,12 @@ class UserModelTest extends SystemTestBase {
     private static final String VERTEX_NUMBERING =
             "if (vertex.getTick() == 300) vertex.setLong(value, HISTORY.add(1) ? HISTORY.size() : 0);";
 
-    /** No refused call sees this iteration over a table whose keys have identity hash codes. */
+    /** No check sees the iteration of {@code String.format} over a table whose keys have identity hash codes. */
     private static final String IDENTITY_ORDER = """
             var table = new java.util.HashMap<int[], Integer>();
             for (int index = 0; index < 100; index++) table.put(new int[0], index);
-            var copy = new java.util.LinkedHashMap<int[], Integer>();
-            table.replaceAll((key, index) -> copy.computeIfAbsent(key, absentKey -> index));
-            var order = java.util.List.copyOf(copy.values());
+            var order = java.util.regex.Pattern.compile("=([0-9]+)").matcher(String.format("%s", table))
+                    .results().map(match -> Integer.valueOf(match.group(1))).toList();
             """;
 
     private static final String IDENTITY_ORDER_READ = "vertex.setLong(value, order.get((int) (vertex.getId() % 100)));";
