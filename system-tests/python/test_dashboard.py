@@ -338,12 +338,13 @@ def test_run_list_describes_and_filters_runs(page: Page, cluster: Cluster, graph
     )
     parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
     closure = 'model.interventions.0={type="closure", factor=0.5}'
-    run_tickgraph("fork", parent.run_id, "--tick", 10, "--set", closure, "--owner", "lab-c", *cluster.command_options)
+    overrides = ["--set", closure, "--set", "model.interventions.0.compliance=0.750"]
+    run_tickgraph("fork", parent.run_id, "--tick", 10, *overrides, "--owner", "lab-c", *cluster.command_options)
     fork = cluster.get_run(cluster.list_runs()[-1].run_id)
     expected_cards = [
         rf"Run {variant.run_id} endemic · <em>high</em>\ncompleted\nticks=31\nseed={seed}\n{key}=0.031\n"
         rf"lab-b · seed={seed} · duration \d",
-        rf"Run {fork.run_id} endemic\ncompleted\n{re.escape(closure)}\n"
+        rf"Run {fork.run_id} endemic\ncompleted\n{re.escape(closure)}\n.*=0.750\n"
         rf"lab-c · fork of run {parent.run_id} at tick 10 · seed=42",
     ]
 
@@ -362,6 +363,7 @@ def test_run_list_describes_and_filters_runs(page: Page, cluster: Cluster, graph
         "model.transmissions[0].probability=0.031": [variant],
         f"{key}=3.10E-2": [variant],
         closure: [fork],
+        "0.750": [fork],
         "model.interventions.0.factor=0.5": [fork],
         f"parent={parent.run_id}": [fork],
         "baseline lab-b": [],

@@ -49,7 +49,9 @@ final class PersonColumn {
     private final CategoryDictionary dictionary;
     private final NumberParser numberParser;
     private AttributeType type = AttributeType.CATEGORICAL;
-    private volatile boolean hasLongNumberInFull;
+
+    /** Whether a fraction, or a long number with all its digits, shows that the column has no rounded codes. */
+    private volatile boolean excludesRounding;
 
     PersonColumn(String name, boolean isDeclaredCategorical, ImportOptions options) {
         this.name = name;
@@ -63,20 +65,18 @@ final class PersonColumn {
     void inspectField(Row row, int column, ColumnType columnType) {
         Kind kind = classifyField(row, column, columnType);
         recordExample(kind, row, column);
-        if (kind == Kind.INTEGER && columnType.isUntyped() && !hasLongNumberInFull) {
+        if ((kind == Kind.INTEGER || kind == Kind.FLOAT) && columnType.isUntyped() && !excludesRounding) {
             inspectDigits(row, column, columnType);
         }
     }
 
     private void inspectDigits(Row row, int column, ColumnType columnType) {
         String field = row.getField(column).replace(',', '.');
-        if (field.length() < MIN_ROUNDED_DIGIT_COUNT
-                || Math.abs(numberParser.parseNumber(row, column, columnType)) < FIRST_ABBREVIATED_NUMBER) {
-            return;
-        }
-        if (!Numbers.omitsDigits(field)) {
-            hasLongNumberInFull = true;
-        } else if (new BigDecimal(field).precision() >= MIN_ROUNDED_DIGIT_COUNT) {
+        double number = numberParser.parseNumber(row, column, columnType);
+        boolean isLong = Math.abs(number) >= FIRST_ABBREVIATED_NUMBER;
+        if (number != Math.rint(number) || (isLong && !Numbers.omitsDigits(field))) {
+            excludesRounding = true;
+        } else if (isLong && new BigDecimal(field).precision() >= MIN_ROUNDED_DIGIT_COUNT) {
             recordExample(Kind.ABBREVIATED, row, column);
         }
     }
@@ -125,6 +125,12 @@ final class PersonColumn {
                 Kind.LOCALIZED,
                 "is ambiguous. Set --decimal-comma if and only if the decimal separator is a comma, and remove thousands separators. "
                         + advice);
+        if (!excludesRounding && !examples.containsKey(Kind.TEXT)) {
+            rejectKind(
+                    Kind.ABBREVIATED,
+                    "may have been rounded by a spreadsheet, which merges different codes. Save the column with"
+                            + " all its digits, or omit it with --attributes.");
+        }
         boolean hasFloats = examples.containsKey(Kind.FLOAT);
         if (hasFloats || (examples.containsKey(Kind.INTEGER) && !examples.containsKey(Kind.CODE))) {
             rejectKind(Kind.TEXT, "is not a number, but other values of the column are. " + advice);
@@ -135,12 +141,6 @@ final class PersonColumn {
                 rejectKind(
                         Kind.MISSING,
                         "is a missing value. Set --missing-value to the number that replaces it. " + advice);
-            }
-            if (!hasFloats && !hasLongNumberInFull) {
-                rejectKind(
-                        Kind.ABBREVIATED,
-                        "may have been rounded by a spreadsheet, which merges different codes. Save the column with"
-                                + " all its digits, or omit it with --attributes.");
             }
             numberParser.checkSeparators(name);
             type = hasFloats ? AttributeType.FLOAT : AttributeType.INTEGER;

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the paths that a user gives to the part files of one table. */
 public final class InputFiles {
-    private static final Pattern COPY_SUFFIX = Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old|\\.csv|\\.parquet)+$");
+    private static final Pattern COPY_SUFFIX =
+            Pattern.compile("(~|\\.gz|\\.bak|\\.orig|\\.old|\\.csv|\\.parquet| \\(\\d+\\))+$");
 
-    private static final String PART_SUFFIX = "\\.(\\d+)(\\.gz)?";
-    private static final Pattern NUMBERED_PART = Pattern.compile("(.+)" + PART_SUFFIX);
+    private static final Pattern NUMBERED_PART = Pattern.compile("(.+)\\.(\\d+)(\\.(csv|tsv|txt))?(\\.gz)?");
 
     private InputFiles() {}
 
@@ -100,7 +100,7 @@ public final class InputFiles {
 
     /** Returns the files {@code prefix}.0, {@code prefix}.1 and so on. */
     public static List<Path> listNumberedParts(Path prefix) throws IOException {
-        Pattern pattern = Pattern.compile(Pattern.quote(getFileName(prefix)) + PART_SUFFIX);
+        Pattern pattern = Pattern.compile(Pattern.quote(getFileName(prefix)) + "\\.\\d+(\\.gz)?");
         List<Path> parts =
                 listFiles(Objects.requireNonNullElse(prefix.getParent(), Path.of("")), pattern.asMatchPredicate());
         checkNoGaps(parts);

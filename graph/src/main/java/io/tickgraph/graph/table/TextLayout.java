@@ -52,7 +52,13 @@ public record TextLayout(
         int headerIndex = startsWithTextData ? -1 : HeaderDetector.findHeader(rows, hints);
         if (headerIndex >= 0) {
             Row header = rows.get(headerIndex);
-            if (Boolean.TRUE.equals(hints.hasHeader()) && !commentHeader.isEmpty() && header.mayHaveNumericIds()) {
+            boolean mayFollowHeader = !commentHeader.isEmpty()
+                    || (header.mayHaveNumericIds()
+                            && !comments.isEmpty()
+                            && TextSample.splitLine(comments.getLast(), delimiter).length == columnCount);
+            if (Boolean.TRUE.equals(hints.hasHeader())
+                    && mayFollowHeader
+                    && !hints.isKnownHeader().test(List.of(header.fields()))) {
                 throw header.createError("the row could be data below a header in a comment. If it is, omit --header;"
                         + " otherwise remove the comment.");
             }

@@ -112,9 +112,11 @@ final class AmbiguousImportTest extends ImportFixture {
         assertEquals(List.of("1 1=7 2='8'"), importPeople(options));
     }
 
-    @Test
-    void takesNoEdgeBelowACommentHeaderForTheHeader() throws IOException {
-        ImportOptions options = createDirectedOptions("# source,target\n5,6\n6,7\n");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"# source,target\n5,6\n6,7\n", "# caller,callee\n5,6\n6,7\n", "# source,target\nA5,B6\n6,7\n"})
+    void takesNoEdgeBelowACommentHeaderForTheHeader(String content) throws IOException {
+        ImportOptions options = createDirectedOptions(content);
         options.hasHeader = true;
         assertRejected(options, "line 2", "omit --header");
     }

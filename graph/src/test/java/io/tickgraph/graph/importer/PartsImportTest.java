@@ -71,7 +71,7 @@ final class PartsImportTest extends ImportFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"part-0~", "part-0.gz", "part-0.bak", "part-0.csv", "part-0.parquet"})
+    @ValueSource(strings = {"part-0~", "part-0.gz", "part-0.bak", "part-0.csv", "part-0.parquet", "part-0 (1)"})
     void rejectsCopyOfAPart(String name) throws IOException {
         ImportOptions options = createParts("1,2\n");
         writeFile("parts/" + name, "1,2\n");
@@ -106,6 +106,9 @@ final class PartsImportTest extends ImportFixture {
         writeFile("parts/edges.2", "3,4\n");
         assertRejected(createOptions(directory.resolve("parts")), "no part 1");
         assertRejected(createOptions(directory.resolve("parts/edges.*")), "no part 1");
+        writeFile("tables/edges.0.csv", "1,2\n");
+        writeFile("tables/edges.2.csv", "3,4\n");
+        assertRejected(createOptions(directory.resolve("tables")), "no part 1");
     }
 
     @Test

@@ -62,6 +62,12 @@ final class PeopleImportTest extends ImportFixture {
     @Test
     void refusesCodesThatASpreadsheetHasRounded() throws IOException {
         assertRejected(createPeopleOptions("id,block\n1,3.60610E+14\n2,3.60610E+14\n"), "line 2", "all its digits");
+        assertRejected(createPeopleOptions("id,block\n1,3.60610E+16\n2,7\n"), "line 2", "all its digits");
+        assertRejected(createPeopleOptions("id,block\n1,3.60610E+14\n2,01001\n"), "line 2", "all its digits");
+        assertEquals(
+                2,
+                importPeople(createPeopleOptions("id,load\n1,3.60610E+16\n2,0.5\n"))
+                        .size());
         // R abbreviates only the numbers that lose no digit.
         assertEquals(
                 List.of("1 block=1000000000000", "2 block=1000000000001"),

@@ -75,7 +75,7 @@ record ModelValidator(
                 if (addedNames.contains(name)) {
                     throw new InvalidInputException("A fork cannot add the output table '" + name
                             + "' again, because an earlier fork removed it and its rows would have a gap."
-                            + " Fork at a tick that still had the table, or give it another name");
+                            + " Fork at a tick that still had the table");
                 }
             }
         }

@@ -4,15 +4,15 @@ import { getElement } from "./dom.js";
 import { listStateLabels } from "./runs.js";
 import { findScenario, getScenarioName } from "./scenarios.js";
 
-/** Gives the equivalent spellings of a `--set` argument one form: without quotes, with `a.0` for `a[0]`, and 0.5 for 5.0E-1. */
+/** Gives the equivalent spellings of a `--set` argument one form: without quotes, and with `a.0` for `a[0]`. */
 function normalizeText(text) {
-  return `${text}`
-    .toLowerCase()
-    .replace(/["']/g, "")
-    .replace(/(\w)\[(\d+)]/g, "$1.$2")
-    .replace(/\s+/g, " ")
-    .trim()
-    .replace(/^(model\.[^=]+=)(-?\d+(?=[.e])(?:\.\d+)?(?:e[+-]?\d+)?)$/, (_, key, number) => `${key}${Number(number)}`);
+  return `${text}`.toLowerCase().replace(/["']/g, "").replace(/(\w)\[(\d+)]/g, "$1.$2").replace(/\s+/g, " ").trim();
+}
+
+/** Writes the fractional VALUE of a model's KEY=VALUE in one form, such as 0.5 for 5.0e-1. Integers may have 64 bits. */
+function normalizeValue(text) {
+  const setting = /^(model\.[^=]+=)(-?\d+(?=[.e])(?:\.\d+)?(?:e[+-]?\d+)?)$/;
+  return text.replace(setting, (_, key, number) => `${key}${Number(number)}`);
 }
 
 /** Splits at spaces, except within quotes, brackets or braces. */
@@ -43,7 +43,7 @@ function indexRun(run) {
   ];
   const settings = [...run.overrides, ...(findScenario(run)?.settings ?? [])];
   return {
-    fieldTexts: [...fields.map(([key, value]) => `${key}=${value}`), ...settings].map(normalizeText),
+    fieldTexts: [...fields.map(([key, value]) => `${key}=${value}`), ...settings].map(normalizeText).map(normalizeValue),
     shownTexts: [...fields.map(([, value]) => value), ...run.overrides].map(normalizeText),
   };
 }
@@ -53,7 +53,9 @@ function matchesTerm({ fieldTexts, shownTexts }, term) {
   if (!term.includes("=")) {
     return shownTexts.some((text) => text.includes(term));
   }
-  return term.endsWith("=") ? fieldTexts.some((text) => text.startsWith(term)) : fieldTexts.includes(term);
+  return term.endsWith("=")
+    ? fieldTexts.some((text) => text.startsWith(term))
+    : fieldTexts.includes(normalizeValue(term));
 }
 
 export function hasFilter() {
