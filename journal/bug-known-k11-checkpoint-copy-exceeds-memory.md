@@ -23,4 +23,4 @@ few writes for most of each checkpoint, which is up to 47 s for 3 GB at the defa
 `abortsCaptureAtSuddenRewriteAndAssumesOneForTheNext`.
 
 **Cost** On a worker with little free memory, the run slows down during each checkpoint. A model that rewrites its whole state in
-every tick stops until most of the checkpoint is written. A requested snapshot that is aborted is recomputed when it is needed.
+every tick stops until most of the checkpoint is written. A snapshot [always assumes the worst](bug-requested-snapshot-aborted-without-fault.md).

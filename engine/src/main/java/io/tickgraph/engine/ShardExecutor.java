@@ -48,15 +48,15 @@ public interface ShardExecutor extends AutoCloseable {
     /**
      * Captures the state after the last tick without waiting for it to be written. One capture may be open at a time.
      *
-     * @param includeVertexIds whether to add what an export needs to print the state without the graph
+     * @param includeVertexIds whether this is a snapshot, which has what an export needs to print the state without the graph
      * @throws CorruptStateException if {@link #verifyState} fails
      */
     StateCapture captureState(boolean includeVertexIds);
 
     /**
      * Returns the memory that the open capture may need for old values by the end of the next tick, if that tick writes no
-     * more values than the last one; or 0. It falls as the capture is written. If the previous capture exceeded its
-     * limit, the tick is assumed to write every value.
+     * more values than the last one; or 0. It falls as the capture is written. The tick is assumed to write every
+     * value if the capture is a snapshot, which cannot be repeated later, or if the previous checkpoint exceeded its limit.
      */
     long estimateCaptureBytes();
 

@@ -35,7 +35,8 @@ public final class ShardState {
     private final UndoLog undoLog;
     private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
-    private boolean hasPreviousCaptureExceededLimit;
+    private boolean isCaptureSnapshot;
+    private boolean hasPreviousCheckpointExceededLimit;
     private long tickStartWriteCount;
     private long previousTickWriteCount;
 
@@ -128,6 +129,7 @@ public final class ShardState {
                 columns.stream().map(StateColumn::getFormat).toList());
         var pages = new PreservedPages(header, columns, arena);
         setPreservedPages(pages);
+        isCaptureSnapshot = includeVertexIds;
         return new CaptureWriter(
                 header,
                 auxiliaryState,
@@ -144,7 +146,7 @@ public final class ShardState {
         }
         // The early updates of a tick precede its beginTick, so they count toward the previous one.
         long writeCount = Math.max(previousTickWriteCount, countWrites() - tickStartWriteCount);
-        return hasPreviousCaptureExceededLimit
+        return isCaptureSnapshot || hasPreviousCheckpointExceededLimit
                 ? preservedPages.getMaxMemoryBytes()
                 : preservedPages.estimateMemoryBytes(writeCount);
     }
@@ -237,8 +239,8 @@ public final class ShardState {
     }
 
     private void setPreservedPages(@Nullable PreservedPages pages) {
-        if (preservedPages != null) {
-            hasPreviousCaptureExceededLimit = preservedPages.hasExceededLimit();
+        if (preservedPages != null && !isCaptureSnapshot) {
+            hasPreviousCheckpointExceededLimit = preservedPages.hasExceededLimit();
         }
         preservedPages = pages;
         columns.forEach(column -> column.setPreservedPages(pages));

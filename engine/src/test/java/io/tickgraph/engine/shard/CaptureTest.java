@@ -37,6 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copy-on-write, digests and the stored form of captures. */
 final class CaptureTest {
+    private static final int REWRITTEN_VERTEX_COUNT = 30_000;
+    private static final int REWRITTEN_FIELD_COUNT = 128;
+
     @TempDir
     Path directory;
 
@@ -62,27 +65,45 @@ final class CaptureTest {
         }
     }
 
+    /** Returns a run whose next tick, and every third after it, rewrites the whole state. Other ticks write nothing. */
+    private static LocalRun startRunBeforeRewrite(TestGraph graph) throws IOException {
+        int rewriteTick = 3;
+        LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+            List<Field> fields = IntStream.range(0, REWRITTEN_FIELD_COUNT)
+                    .mapToObj(index -> builder.addField("f" + index, FieldType.INT64))
+                    .toList();
+            return vertex -> {
+                vertex.stayActive();
+                if (vertex.getTick() % rewriteTick == 0) {
+                    fields.forEach(field -> vertex.setLong(field, -1L - vertex.getTick()));
+                }
+            };
+        }));
+        for (int tick = 0; tick < rewriteTick; tick++) {
+            run.executeNextTick();
+        }
+        return run;
+    }
+
+    @Test
+    void assumesSuddenRewriteDuringSnapshot() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, REWRITTEN_VERTEX_COUNT, 1);
+                LocalRun run = startRunBeforeRewrite(graph)) {
+            ShardExecutor executor = run.getExecutor(0);
+            long digest = executor.computeFullDigest();
+            try (StateCapture snapshot = executor.captureState(true)) {
+                executor.limitCaptureBytes(executor.estimateCaptureBytes());
+                run.executeNextTick();
+                assertEquals(digest, snapshot.writeTo(OutputStream.nullOutputStream()));
+            }
+        }
+    }
+
     @Test
     void abortsCaptureAtSuddenRewriteAndAssumesOneForTheNext() throws IOException {
-        int vertexCount = 30_000;
-        int fieldCount = 128;
-        int rewriteTick = 3;
-        long stateBytes = (long) vertexCount * fieldCount * Long.BYTES;
-        try (TestGraph graph = TestGraph.createStar(directory, vertexCount, 1);
-                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
-                    List<Field> fields = IntStream.range(0, fieldCount)
-                            .mapToObj(index -> builder.addField("f" + index, FieldType.INT64))
-                            .toList();
-                    return vertex -> {
-                        vertex.stayActive();
-                        if (vertex.getTick() % rewriteTick == 0) {
-                            fields.forEach(field -> vertex.setLong(field, -1L - vertex.getTick()));
-                        }
-                    };
-                }))) {
-            for (int tick = 0; tick < rewriteTick; tick++) {
-                run.executeNextTick();
-            }
+        long stateBytes = (long) REWRITTEN_VERTEX_COUNT * REWRITTEN_FIELD_COUNT * Long.BYTES;
+        try (TestGraph graph = TestGraph.createStar(directory, REWRITTEN_VERTEX_COUNT, 1);
+                LocalRun run = startRunBeforeRewrite(graph)) {
             ShardExecutor executor = run.getExecutor(0);
             try (StateCapture capture = executor.captureState(false)) {
                 long estimatedBytes = executor.estimateCaptureBytes();
@@ -92,6 +113,7 @@ final class CaptureTest {
                 assertEquals(0, executor.estimateCaptureBytes());
                 assertThrows(CaptureLimitException.class, () -> capture.writeTo(OutputStream.nullOutputStream()));
             }
+            executor.captureState(true).close(); // A snapshot in between does not reset the assumption.
             run.executeNextTick();
             long digest = run.executeNextTick().digest();
             try (StateCapture capture = executor.captureState(false)) {

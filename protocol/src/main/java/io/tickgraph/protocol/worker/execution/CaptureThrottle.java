@@ -6,8 +6,8 @@ import io.tickgraph.protocol.Environment;
 
 /**
  * Delays the ticks of a heavy shard while the old values of its open capture would exceed their share of the worker's
- * memory. Writing the capture frees them. A tick that writes far more than estimated aborts the capture. The executor's
- * next capture then assumes the worst, so that the log cannot fill the disk.
+ * memory. Writing the capture frees them. A tick that writes far more than estimated aborts a checkpoint. The executor's
+ * next checkpoint then assumes the worst, so that the log cannot fill the disk. A snapshot always assumes the worst.
  */
 final class CaptureThrottle {
     private static final long RETRY_INTERVAL_NANOS = 20 * MILLISECOND_NANOS;
