@@ -18,6 +18,8 @@ import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.StringReader;
 import java.util.List;
 
 /** Generation, registration, listing and deletion of graphs. */
@@ -28,6 +30,9 @@ final class GraphRoutes {
     private final RunRepository runs;
     private final ClusterBlobs blobs;
     private final ManifestBudget manifestBudget = new ManifestBudget();
+
+    /** Separate, because a registration may wait minutes for its client or for the replication of its files. */
+    private final ManifestBudget registrationBudget = new ManifestBudget();
 
     GraphRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs) {
         this.cluster = cluster;
@@ -56,14 +61,23 @@ final class GraphRoutes {
                 .toList());
     }
 
-    private void getManifest(Context context) {
+    /** Streams the manifest, so that concurrent requests do not each hold a copy. */
+    private void getManifest(Context context) throws IOException {
         GraphRecord graph = requireGraph(cluster.readState(), context.pathParam("graph"));
-        context.contentType(ContentType.APPLICATION_JSON)
-                .result(graph.manifestJson().getBytes(UTF_8));
+        var writer = new OutputStreamWriter(
+                context.contentType(ContentType.APPLICATION_JSON).outputStream(), UTF_8);
+        new StringReader(graph.manifestJson()).transferTo(writer);
+        writer.flush();
     }
 
     private void registerGraph(Context context) throws IOException {
-        GraphManifest manifest = GraphManifest.parseJson(new String(Requests.readBody(context), UTF_8));
+        try (ManifestBudget.Reservation _ =
+                registrationBudget.reserveCharacters(context.req().getContentLengthLong())) {
+            registerManifest(context, GraphManifest.parseJson(new String(Requests.readBody(context), UTF_8)));
+        }
+    }
+
+    private void registerManifest(Context context, GraphManifest manifest) {
         GraphRecord graph = RunSpecs.createGraphRecord(manifest);
         ClusterState result = cluster.proposeReversible(
                 Requests.findClientSequence(context),

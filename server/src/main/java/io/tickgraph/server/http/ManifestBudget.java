@@ -13,14 +13,24 @@ final class ManifestBudget {
 
     private final Semaphore characters = new Semaphore(TOTAL_CHARACTERS);
 
+    /** A part of the budget, which must be closed exactly once. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** Blocks until the manifest of {@code graph} fits into the budget, and returns the result of {@code task}. */
     <T> T executeTask(GraphRecord graph, Supplier<T> task) {
-        int characterCount = Math.min(graph.manifestJson().length(), MAX_REQUEST_CHARACTERS);
-        characters.acquireUninterruptibly(characterCount);
-        try {
+        try (Reservation _ = reserveCharacters(graph.manifestJson().length())) {
             return task.get();
-        } finally {
-            characters.release(characterCount);
         }
+    }
+
+    /** Blocks until a manifest of {@code manifestLength} characters fits into the budget. A negative length is unknown. */
+    Reservation reserveCharacters(long manifestLength) {
+        int characterCount =
+                manifestLength < 0 ? MAX_REQUEST_CHARACTERS : (int) Math.min(manifestLength, MAX_REQUEST_CHARACTERS);
+        characters.acquireUninterruptibly(characterCount);
+        return () -> characters.release(characterCount);
     }
 }

@@ -16,6 +16,7 @@ import io.tickgraph.server.security.Tls;
 import io.tickgraph.server.transport.NodeRuntime;
 import io.tickgraph.storage.LocalDisk;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -102,6 +103,10 @@ final class ApiFixture implements AutoCloseable {
             request.header("Authorization", authorization);
         }
         return client.send(request.build(), BodyHandlers.ofString());
+    }
+
+    Socket openSocket() throws IOException {
+        return client.sslContext().getSocketFactory().createSocket("127.0.0.1", api.getPort());
     }
 
     HttpResponse<String> sendRequest(String method, String path, BodyPublisher body) throws Exception {

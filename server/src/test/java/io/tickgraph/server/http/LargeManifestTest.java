@@ -1,6 +1,8 @@
 package io.tickgraph.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphDirectory;
@@ -9,6 +11,9 @@ import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +24,36 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LargeManifestTest {
+    /** The server answers "100 Continue" when it starts to read a body. */
+    @Test
+    void readsOneLargeManifestAtATime(@TempDir Path directory) throws Exception {
+        try (var api = new ApiFixture(directory);
+                Socket first = api.openSocket();
+                Socket second = api.openSocket()) {
+            sendRegistrationHeaders(first);
+            assertEquals("HTTP/1.1 100", readStatus(first));
+            sendRegistrationHeaders(second);
+            api.assertStatus(400, "POST", "/api/v1/graphs", "{}");
+            second.setSoTimeout(1000);
+            assertThrows(SocketTimeoutException.class, () -> readStatus(second));
+
+            first.shutdownOutput();
+            second.setSoTimeout(0);
+            assertEquals("HTTP/1.1 100", readStatus(second));
+        }
+    }
+
+    private static void sendRegistrationHeaders(Socket socket) throws IOException {
+        String headers = "POST /api/v1/graphs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+                + "Authorization: Bearer " + ApiFixture.CREDENTIALS.apiToken()
+                + "\r\nContent-Length: " + HttpApi.MAX_JSON_BODY_BYTES + "\r\n\r\n";
+        socket.getOutputStream().write(headers.getBytes(US_ASCII));
+    }
+
+    private static String readStatus(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readNBytes("HTTP/1.1 100".length()), US_ASCII);
+    }
+
     /** A registration parses no shard file. */
     @Test
     void registersGraphWithManyLabels(@TempDir Path directory) throws Exception {
