@@ -9,6 +9,7 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ final class TrackingEngine implements Engine {
 
     /** The shard whose next new tick throws a model exception; or -1. */
     int throwingShard = -1;
+
+    /** Whether the next new executor gets a flipped bit in its graph copy in its first tick, and so throws a model exception. */
+    boolean damagesNextGraphCopy;
 
     /** Thrown by each of the next {@link #failureCount} calls of {@link #failingMethodName} on an executor of shard 0. */
     Exception failure = new InjectedException();
@@ -203,7 +207,13 @@ final class TrackingEngine implements Engine {
         var hasDifferentState = new AtomicBoolean();
         var isCaptureOpen = new AtomicBoolean();
         var isCrossChecking = new AtomicBoolean();
+        boolean damagesGraphCopy = damagesNextGraphCopy;
+        damagesNextGraphCopy = false;
         return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
+            if (damagesGraphCopy && result instanceof TickResult) {
+                shardFile.set(ValueLayout.JAVA_BYTE, 0, (byte) (shardFile.get(ValueLayout.JAVA_BYTE, 0) ^ 1));
+                throw new ModelException("Injected result of a damaged graph copy of shard=" + shard, null);
+            }
             if (shard == 0 && failureCount > 0 && methodName.equals(failingMethodName)) {
                 failureCount--;
                 throw failure;

@@ -136,6 +136,28 @@ class BlockedTickTest {
         }
     }
 
+    @Test
+    void completesRunAfterDamagedGraphCopyMakesSecondExecutionThrow() {
+        int damageCount = 0;
+        for (long seed = 1; seed <= 8; seed++) {
+            Workload workload = Workload.getVariant(DENSE_VARIANT, true);
+            try (var run = new ScriptedRun(seed, workload, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+                TrackingEngine engine = run.cluster.engine;
+                run.runUntilTick(10);
+                blockTick(run, 20, true);
+                engine.damagesNextGraphCopy = true;
+                run.runFor(30 * SECOND_NANOS);
+                damageCount += engine.damagesNextGraphCopy ? 0 : 1;
+                engine.damagesNextGraphCopy = false;
+
+                unblockTasks(run);
+                run.finishRuns();
+                assertEquals(RunState.COMPLETED, run.getRun(1).lifecycle().getState());
+            }
+        }
+        assertTrue(damageCount > 0, "No seed needed a second execution");
+    }
+
     /** Another attempt would succeed, as it can by chance for a jar with few possible results. */
     @Test
     void failsAfterSingleDifferenceBeforeBlockedTick() {

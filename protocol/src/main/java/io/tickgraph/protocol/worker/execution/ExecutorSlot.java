@@ -210,18 +210,10 @@ final class ExecutorSlot {
                 && pendingTask.tryMove(environment);
     }
 
-    /** A damaged graph copy can cause any exception, so the returned task checks it after one. */
     private <T> Callable<T> beginTask(Callable<T> task) {
         LoadedShard current = Objects.requireNonNull(loaded);
         state = State.BUSY;
-        return () -> {
-            try {
-                return task.call();
-            } catch (RuntimeException exception) {
-                current.verifyTopology();
-                throw exception;
-            }
-        };
+        return current.addTopologyCheck(task);
     }
 
     private long estimateTaskBytes() {

@@ -273,6 +273,18 @@ public final class LoadedShard implements AutoCloseable {
         executor.verifyState();
     }
 
+    /** A damaged graph copy can cause any exception, so the returned task checks it after one. */
+    <T> Callable<T> addTopologyCheck(Callable<T> task) {
+        return () -> {
+            try {
+                return task.call();
+            } catch (RuntimeException exception) {
+                verifyTopology();
+                throw exception;
+            }
+        };
+    }
+
     /** Reads the executor's whole copy of the graph file. Runs in a task. */
     void verifyTopology() {
         if (!(executor instanceof IsolatedExecutor isolated ? isolated.verifyGraphCopy() : topology.verifyContent())) {

@@ -84,7 +84,7 @@ final class SecondExecution {
         var replay = new Replay(loader.run, slice);
         environment.submit(
                 Environment.Lane.DISK,
-                () -> replay.replayRecords(environment, loaded, SLICE_NANOS),
+                loaded.addTopologyCheck(() -> replay.replayRecords(environment, loaded, SLICE_NANOS)),
                 isReproduced -> {
                     slice.release().run();
                     if (isReproduced) {
