@@ -28,7 +28,7 @@ public final class AdmissionPlanner {
     /** Copying a graph of this size to a run's workers takes longer than starting the run. */
     private static final long LARGE_GRAPH_BYTES = 1L << 30;
 
-    private static final String STARTING_REASON = "Starting.";
+    public static final String STARTING_REASON = "Starting.";
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
 
     private final ClusterCapacity capacity;

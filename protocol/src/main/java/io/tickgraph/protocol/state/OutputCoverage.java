@@ -49,9 +49,8 @@ public final class OutputCoverage {
     }
 
     /**
-     * Returns the ticks to recompute if a repair under an earlier format version may have removed the last parts of {@code run},
-     * and no frontier shows whether the ticks after the remaining ones have rows. The range includes the last part, which
-     * the recomputation extends over those ticks.
+     * Returns the ticks after the last part of {@code run}, if a repair under an earlier format version may have removed their
+     * parts, and no frontier shows whether they have rows.
      */
     public static Optional<TickRange> findUnverifiedEnd(RunRecord run) {
         Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
@@ -63,25 +62,33 @@ public final class OutputCoverage {
         boolean isVerified = lastPart.lastTick() >= endTick
                 || streamFrontiers(run, archive).anyMatch(frontier -> frontier.tick() >= endTick)
                 || StoredVersion.isCurrent(run.getSpec().getSpecAt(endTick).scenarioJson());
-        return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.firstTick(), endTick));
+        return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.lastTick() + 1, endTick));
+    }
+
+    /** A jar whose ticks were executed once may give other rows or digests today, which a mere read must not bring about. */
+    public static boolean mayRecomputeEnd(RunRecord run) {
+        return run.lifecycle().recomputesOutputs()
+                && run.getSpec().listLineage().stream()
+                        .allMatch(spec -> spec.modelJar().isEmpty() || spec.executesTwice());
     }
 
     /** Extends the last parts of the retired {@code run} like a recomputation, if its former frontier shows no later rows. */
     static RunRecord recordVerifiedEnd(RunRecord run, Optional<Frontier> frontier) {
-        TickRange end = findUnverifiedEnd(run).orElse(null);
-        if (end == null || frontier.isEmpty() || findDefect(run).isPresent()) {
-            return run;
-        }
-        List<Archive.OutputPart> lastParts = run.archive().outputParts().stream()
-                .filter(part -> part.firstTick() == end.firstTick())
+        return findUnverifiedEnd(run)
+                .filter(end -> frontier.isPresent()
+                        && frontier.get().lastOutputTick() < end.firstTick()
+                        && findDefect(run).isEmpty())
+                .map(end -> run.withArchive(extendLastParts(run.archive(), end)))
+                .orElse(run);
+    }
+
+    /** Records that the ticks {@code end}, a result of {@link #findUnverifiedEnd}, have no rows. */
+    static Archive extendLastParts(Archive archive, TickRange end) {
+        List<Archive.OutputPart> lastParts = archive.outputParts().stream()
+                .filter(part -> part.lastTick() == end.firstTick() - 1)
                 .toList();
-        return frontier.get().lastOutputTick() > lastParts.getLast().lastTick()
-                ? run
-                : run.withArchive(run.archive()
-                        .replaceOutputs(
-                                end.firstTick(),
-                                end.lastTick(),
-                                extendParts(lastParts, end.firstTick(), end.lastTick())));
+        int firstTick = lastParts.getFirst().firstTick();
+        return archive.replaceOutputs(firstTick, end.lastTick(), extendParts(lastParts, firstTick, end.lastTick()));
     }
 
     /** Returns whether replacing the parts of {@code firstTick..lastTick} would remove rows of other ticks. */

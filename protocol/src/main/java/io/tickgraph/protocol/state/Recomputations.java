@@ -140,7 +140,7 @@ final class Recomputations {
         if (purpose.goal() == Submission.Goal.OUTPUTS && run.lifecycle().phase() == RunState.COMPLETED) {
             target = target.withArchive(deliverOutputs(
                     state,
-                    target.archive(),
+                    target,
                     purpose.firstOutputTick(),
                     tick,
                     run.archive().outputParts()));
@@ -155,9 +155,14 @@ final class Recomputations {
 
     /** Discards parts that would replace only some ticks of an existing one. The leader then starts another repair. */
     private static Archive deliverOutputs(
-            ClusterState state, Archive archive, int firstTick, int lastTick, List<Archive.OutputPart> parts) {
+            ClusterState state, RunRecord target, int firstTick, int lastTick, List<Archive.OutputPart> parts) {
+        Archive archive = target.archive();
         if (state.isBeforeVersionFour()) {
             return archive.replaceOutputs(firstTick, lastTick, parts);
+        }
+        var ticks = new OutputCoverage.TickRange(firstTick, lastTick);
+        if (parts.isEmpty() && OutputCoverage.findUnverifiedEnd(target).equals(Optional.of(ticks))) {
+            return OutputCoverage.extendLastParts(archive, ticks);
         }
         return OutputCoverage.splitsPart(archive, firstTick, lastTick)
                 ? archive

@@ -74,11 +74,34 @@ class OutputCoverageTest {
         storeGap(4, 6, 8);
         assertEquals(Optional.empty(), findUnverifiedEnd());
         fixture.applyCommand(new Command.DropSnapshot(1, FINAL_TICK));
-        assertEquals(Optional.of(new TickRange(4, FINAL_TICK)), findUnverifiedEnd());
+        assertEquals(Optional.of(new TickRange(7, FINAL_TICK)), findUnverifiedEnd());
 
-        finishRepair(requestRepair(4, FINAL_TICK), 4, LAST_OUTPUT_TICK, FINAL_TICK);
-        assertEquals(List.of("0..3", "4..10"), listParts());
+        finishRepair(requestRepair(7, FINAL_TICK), 7, LAST_OUTPUT_TICK, FINAL_TICK);
+        assertEquals(List.of("0..3", "4..6", "7..10"), listParts());
         assertEquals(Optional.empty(), findUnverifiedEnd());
+    }
+
+    @Test
+    void keepsTheLastPartIfTheTicksAfterItHaveNoRows() {
+        storeGap(4, 6, 8);
+        fixture.applyCommand(new Command.DropSnapshot(1, FINAL_TICK));
+        List<BlobRef> blobs = fixture.getRun(1).listBlobs().outputParts();
+
+        fixture.updateRun(
+                fixture.startRun(requestRepair(7, FINAL_TICK)),
+                createCommit(0, FINAL_TICK),
+                new RunChange.Complete(),
+                new RunChange.Retire());
+        assertEquals(List.of("0..3", "4..10"), listParts());
+        assertEquals(blobs, fixture.getRun(1).listBlobs().outputParts());
+        assertEquals(Optional.empty(), findUnverifiedEnd());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void recomputesTheEndOfAJarOnlyIfItWasExecutedTwice(boolean replaysAll) {
+        long runId = fixture.submitRun("{\"format_version\":3}", Optional.of(BLOBS.getFirst()), replaysAll);
+        assertEquals(replaysAll, OutputCoverage.mayRecomputeEnd(fixture.getRun(runId)));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.FailedDependencyResponse;
 import io.javalin.http.InternalServerErrorResponse;
+import io.tickgraph.protocol.admission.AdmissionPlanner;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -13,6 +14,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.server.api.OutputStatus;
+import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.SnapshotStatus;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -101,16 +103,22 @@ final class ArchiveRoutes {
             // Without a recomputation nothing can tell, and the rows are probably complete.
             isReady = !ensureRecomputation(state, run, end);
             reason = "An earlier release may have lost the output rows of the ticks "
-                    + (parts.getLast().lastTick() + 1) + ".." + end.lastTick()
-                    + (isReady ? ", if they had any, and they cannot be recomputed" : ", which are being recomputed");
+                    + end.firstTick() + ".." + end.lastTick()
+                    + (isReady
+                            ? ", if they had any, and they cannot be recomputed now"
+                            : ", which are being recomputed");
         }
         return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
     }
 
-    /** Starts a recomputation of the outputs of {@code ticks} unless one is in progress. Returns false if it is impossible. */
+    /** Starts a recomputation of the outputs of {@code ticks} unless one is in progress. Returns false if none can execute now. */
     private boolean ensureRecomputation(ClusterState state, RunRecord run, OutputCoverage.TickRange ticks) {
         List<RunRecord> recomputations = state.getRecomputations(run, Submission.Goal.OUTPUTS);
-        if (!run.lifecycle().recomputesOutputs() || recomputations.stream().anyMatch(ArchiveRoutes::hasFailedTwice)) {
+        if (!OutputCoverage.mayRecomputeEnd(run)
+                || recomputations.stream().anyMatch(ArchiveRoutes::hasFailedTwice)
+                || recomputations.stream()
+                        .map(RunViews.createRunDescriber(cluster, state))
+                        .anyMatch(ArchiveRoutes::lacksResources)) {
             return false;
         }
         if (recomputations.isEmpty()) {
@@ -119,6 +127,12 @@ final class ArchiveRoutes {
                     state, run.id(), skipMissingSnapshots(run, new Command.Recompute(purpose, ticks.lastTick()))));
         }
         return true;
+    }
+
+    private static boolean lacksResources(RunStatus run) {
+        return run.state() == RunState.PAUSED
+                || (run.state() == RunState.QUEUED
+                        && !List.of("", AdmissionPlanner.STARTING_REASON).contains(run.reason()));
     }
 
     private String describeMissing(List<BlobRef> required) {
