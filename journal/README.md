@@ -96,6 +96,7 @@ describes the current product.
 ## Testing
 
 - [The tests that a rewrite of the engine and the model must pass](differential-tests.md)
+- [Contradictions between the documents](contradictions.md)
 - [Independent check](independent-check.md)
 - [What the simulation checks, and what it found](simulation.md)
 - [Testing from outside, with real processes](system-tests.md)
