@@ -98,11 +98,22 @@ class HeapLimitTest extends SystemTestBase {
         }
     }
 
+    /** The only shard has about 58 MB of rows, and an eighth of the heap is 50 MB. */
+    @Test
+    void namesLimitThatResultOfOneShardExceeds() throws Exception {
+        Path graph = generateGraph(6400, 1, "--mean-degree", 2, "--cut-fraction", 0);
+        waitForReason(submitRun(createRowsWorkload(graph, 900, 1)), "an eighth of its heap");
+    }
+
     /** One unit of {@code rowCount} is about 65 KB of rows per tick. */
     private Workload createRowsWorkload(int rowCount, int tickCount) throws Exception {
+        return createRowsWorkload(generateGraph(6400, 64, "--mean-degree", 2), rowCount, tickCount);
+    }
+
+    private Workload createRowsWorkload(Path graph, int rowCount, int tickCount) throws Exception {
         Path jar = ModelJars.buildJar(writeModelSource(rowCount), createPath("jar"));
         return createWorkload(
-                generateGraph(6400, 64, "--mean-degree", 2),
+                graph,
                 "ticks = " + tickCount + "\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'RowsModel'\n");
     }
 

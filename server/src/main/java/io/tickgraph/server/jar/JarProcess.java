@@ -1,5 +1,6 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import io.tickgraph.server.transport.ThreadScheduling;
@@ -129,8 +130,11 @@ final class JarProcess {
     /** A burst of signals reaches all threads at once. Waiting is harmless, because the threads belong to this run. */
     private void waitForHeap(long replyBytes) {
         if (replyBytes > MAX_REPLY_BYTES) {
-            throw new OutOfMemoryError("A result of the model's process has sizeBytes=" + replyBytes
-                    + ", above this worker's limitBytes=" + MAX_REPLY_BYTES);
+            throw new ExecutorLostException(
+                    "The signals and rows of one shard in one tick, or its setup round, need " + replyBytes
+                            + " bytes, but the limit on this worker is " + MAX_REPLY_BYTES
+                            + ", an eighth of its heap. Use a graph with more shards, or raise the heap.",
+                    ExecutorLostException.Kind.LOCAL);
         }
         // A large reply is on the heap twice while it is decoded.
         while (replyBytes > MAX_UNRESERVED_REPLY_BYTES
