@@ -161,8 +161,14 @@ public final class AdmissionPlanner {
 
     /** Returns false if the run must wait for a graph transfer. */
     private boolean startRun(RunRecord run, List<Command> suspensions) {
-        var commands = new ArrayList<>(suspensions);
+        var commands = new ArrayList<Command>();
         ClusterState preempted = STATE_MACHINE.apply(state, new Command.Batch(suspensions));
+        findYieldingTarget(run, preempted)
+                .ifPresent(target -> commands.add(new Command.SetAdmission(
+                        target.id(),
+                        target.ownership().epoch(),
+                        target.submission().admission().markYieldedToRecomputation())));
+        commands.addAll(suspensions);
         // A run that pre-empts one of its own priority is not backfilled. Otherwise they could do so in a cycle.
         boolean isBackfilled = !run.submission().hasGoal(Submission.Goal.RECOVERY)
                 && state.getLiveRuns().stream()
@@ -194,6 +200,18 @@ public final class AdmissionPlanner {
         state = STATE_MACHINE.apply(state, batch);
         reservations = new Reservations(capacity, state);
         return true;
+    }
+
+    /** Returns the running target of the recomputation {@code run}, if {@code preempted} suspends it and it was not backfilled. */
+    private Optional<RunRecord> findYieldingTarget(RunRecord run, ClusterState preempted) {
+        return state.findTarget(run)
+                .filter(target -> target.lifecycle().getState() == RunState.RUNNING
+                        && target.submission().admission().overtakenRunId() == 0
+                        && preempted
+                                .findRun(target.id())
+                                .orElseThrow()
+                                .lifecycle()
+                                .isSuspended());
     }
 
     /**

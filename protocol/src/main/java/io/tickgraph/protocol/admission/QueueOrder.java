@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Orders the waiting runs: by priority, urgent recomputations first, then by the share of the cluster that the owner's active and
+ * Orders the waiting runs: by priority, urgent recomputations and then their targets first, then by the share of the cluster that the owner's active and
  * earlier waiting runs have, then by id. A run's share is that of its dominant resource, memory or run slots.
  */
 final class QueueOrder {
@@ -35,7 +35,8 @@ final class QueueOrder {
                 .thenComparingLong(RunRecord::id);
         Comparator<RunRecord> byClass = Comparator.<RunRecord>comparingInt(
                         run -> -state.getLabels(run).priority().getRank())
-                .thenComparing(run -> !isUrgent(state, run));
+                .thenComparing(run -> !isUrgent(state, run))
+                .thenComparing(run -> !run.submission().admission().hasYieldedToRecomputation());
         Collection<ArrayDeque<RunRecord>> ownerQueues = state.runs().stream()
                 .filter(QueueOrder::isWaiting)
                 .sorted(byClass.thenComparing(bySubmission))
