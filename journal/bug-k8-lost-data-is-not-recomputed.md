@@ -2,8 +2,8 @@
 
 **Found by** the earlier work on [lost blobs](lost-blobs.md), which documented it.
 
-**Symptom.** Reported, but not reproduced: a lost snapshot cannot be recomputed after a release corrects a model rule; a cancelled
-run whose recovery failed twice keeps no unsealed rows; and the results of an old jar are unreadable if its `configure` needs a
+**Symptom.** Tests show [a lost snapshot after a corrected rule](bug-k8-snapshot-lost-before-rule-correction.md) and
+[a cancelled run's unsealed rows](bug-k8-cancelled-run-loses-unsealed-rows.md). Reported, but not reproduced: the results of an old jar are unreadable if its `configure` needs a
 missing file. A lost history blob is not restored if its SHA-256 cannot be reproduced and the run has no snapshot at its last
 tick, or if 0.1.0 wrote it across a fork's tick.
 

@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
@@ -20,6 +21,12 @@ class LargeRecordTest {
     @Test
     void endedRunOfTwelveMebibytesLeavesTheCommitLog() {
         assertTrue(leavesCommitLog(12 << 20), FAILURE_MESSAGE);
+    }
+
+    @Test
+    void endedRunAboveSixtyFourMebibytesLeavesTheCommitLog() {
+        boolean hasLeft = leavesCommitLog(65 << 20);
+        expectFailure(AssertionError.class, FAILURE_MESSAGE, () -> assertTrue(hasLeft, FAILURE_MESSAGE));
     }
 
     /** The run is cancelled while it is queued, so its schema is never decoded. */

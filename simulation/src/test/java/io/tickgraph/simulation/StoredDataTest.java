@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -80,6 +81,25 @@ class StoredDataTest {
                     "the parts",
                     () -> isStored(script, script.getRun(1).listBlobs().outputParts()));
             script.finishRuns();
+        }
+    }
+
+    @Test
+    void repairsOutputsAlthoughCoordinatorsRestartEveryFortySeconds() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.finishRuns();
+            script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
+            for (int restartCount = 0; restartCount < 3; restartCount++) {
+                script.cluster.coordinators.forEach(Host::kill);
+                script.cluster.coordinators.forEach(Host::start);
+                script.runFor(40 * SECOND_NANOS);
+            }
+            expectFailure(
+                    AssertionError.class,
+                    "No repair has started",
+                    () -> assertTrue(
+                            script.world.pathCounts.containsKey("recovery: recomputation for OUTPUTS"),
+                            "No repair has started"));
         }
     }
 

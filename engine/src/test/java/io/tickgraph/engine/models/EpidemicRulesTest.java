@@ -1,5 +1,6 @@
 package io.tickgraph.engine.models;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -142,6 +143,16 @@ class EpidemicRulesTest extends ModelTestBase {
                 .correctedRules();
         assertEquals(expectedRule == null ? 0 : 1, rules.size(), rules.toString());
         assertTrue(expectedRule == null || rules.getFirst().contains(expectedRule), rules.toString());
+    }
+
+    /** The recomputation of a lost snapshot executes the stored scenario. */
+    @Test
+    void executesStoredRunWithACorrectedRuleToRecomputeItsSnapshot() throws IOException {
+        Scenario scenario =
+                ModelRun.createScenario(10, MODEL).withOverrides(List.of("model.seeds.1={state='R', count=5}"));
+        var model = ModelLoader.loadModel(
+                convertToStored(scenario), createGraph(100, List.of()).getManifest(), new byte[0]);
+        expectFailure(InvalidInputException.class, "cannot be continued, recomputed", model::checkExecutable);
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The blob state machine of a coordinator. All of its state is rebuilt from the inventories of the processes. */
@@ -112,6 +113,15 @@ public final class BlobCatalog implements BlobLocations {
     public boolean hasInventory(String name) {
         index.refreshLiveness();
         return index.hasInventory(name);
+    }
+
+    /** Returns the blobs whose files the live process {@code name} keeps but cannot read. */
+    public Set<BlobRef> findUnreadableBlobs(String name) {
+        index.refreshLiveness();
+        return index.streamUnreadableCopies()
+                .filter(held -> held.holder().identity.name().equals(name))
+                .map(held -> held.copy().blob())
+                .collect(Collectors.toSet());
     }
 
     @Override

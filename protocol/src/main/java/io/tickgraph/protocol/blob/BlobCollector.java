@@ -67,9 +67,12 @@ final class BlobCollector {
      */
     void deleteUnreferenced(long currentStateSequence, long readNanos, Predicate<BlobClaim> hasClaimEnded) {
         stateSequence = currentStateSequence;
-        sendDeletes(index.getUnsettledBlobs().stream()
+        Stream<HeldCopy> readableCopies = index.getUnsettledBlobs().stream()
                 .filter(blob -> !index.isReferenced(blob))
-                .flatMap(blob -> index.getCopies(blob).stream())
+                .flatMap(blob -> index.getCopies(blob).stream());
+        Stream<HeldCopy> unreadableCopies = index.streamUnreadableCopies()
+                .filter(held -> !index.isReferenced(held.copy().blob()));
+        sendDeletes(Stream.concat(readableCopies, unreadableCopies)
                 .filter(held -> !held.copy().required() && isExpired(held, readNanos, hasClaimEnded))
                 .toList());
     }

@@ -71,6 +71,12 @@ final class BlobIndex {
                         && holder.identity.name().equals(name));
     }
 
+    Stream<HeldCopy> streamUnreadableCopies() {
+        return holders.values().stream()
+                .filter(holder -> holder.isLive)
+                .flatMap(holder -> holder.unreadableCopies.values().stream());
+    }
+
     boolean isReferenced(BlobRef blob) {
         return referenceCounts.containsKey(blob);
     }
@@ -218,11 +224,25 @@ final class BlobIndex {
                 putCopy(holder, copy);
             }
             removed.forEach(blob -> removeCopy(holder, blob));
+            updateUnreadableCopies(holder, inventory);
             holder.sequence = inventory.sequence();
             holder.freeBytes = inventory.freeBytes();
             inventoryVersion++;
         }
         environment.send(senderAddress, new BlobMessage.InventoryAck(holder.identity.incarnation(), holder.sequence));
+    }
+
+    private void updateUnreadableCopies(Holder holder, BlobMessage.Inventory inventory) {
+        if (inventory.baseSequence() == 0) {
+            holder.unreadableCopies.clear();
+        }
+        inventory.removed().forEach(holder.unreadableCopies::remove);
+        inventory.copies().forEach(copy -> holder.unreadableCopies.remove(copy.blob()));
+        long nowNanos = environment.getNanos();
+        inventory
+                .unreadableCopies()
+                .forEach(copy ->
+                        holder.unreadableCopies.put(copy.blob(), new HeldCopy(holder, copy, nowNanos, nowNanos)));
     }
 
     private List<Holder> markLive(List<NodeIdentity> identities, boolean isWorker) {

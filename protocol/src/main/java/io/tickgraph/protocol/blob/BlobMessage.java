@@ -17,13 +17,18 @@ public sealed interface BlobMessage extends Message {
      */
     record Copy(BlobRef blob, long version, boolean confirmed, boolean required, BlobClaim claim) {}
 
-    /** Node to catalog: all changes in {@code (baseSequence, sequence]}. With {@code baseSequence} 0, all copies. */
+    /**
+     * Node to catalog: all changes in {@code (baseSequence, sequence]}. With {@code baseSequence} 0, all copies.
+     *
+     * @param unreadableCopies the files that the holder keeps but cannot read; their blobs also count as {@code removed}
+     */
     record Inventory(
             NodeIdentity holder,
             long baseSequence,
             long sequence,
             List<Copy> copies,
             List<BlobRef> removed,
+            List<Copy> unreadableCopies,
             long freeBytes)
             implements BlobMessage {}
 

@@ -57,12 +57,23 @@ public final class BlobNode implements LocalBlobs {
     public record StagedBlob(BlobWriter writer, BlobRef blob) {}
 
     public BlobNode(Environment environment, Disk disk, NodeIdentity identity, List<String> coordinatorAddresses) {
+        this(environment, disk, disk, identity, coordinatorAddresses);
+    }
+
+    /** {@code unmonitoredDisk} is {@code disk} without fault detection, so that one unreadable file counts as one fault. */
+    public BlobNode(
+            Environment environment,
+            Disk disk,
+            Disk unmonitoredDisk,
+            NodeIdentity identity,
+            List<String> coordinatorAddresses) {
         this.environment = environment;
         this.identity = identity;
         this.disk = disk;
         this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
         files = new BlobFiles(disk, identity.incarnation());
-        store = new BlobStore(environment, disk, files, new StoreListener());
+        store = new BlobStore(
+                environment, disk, files, new BlobFiles(unmonitoredDisk, identity.incarnation()), new StoreListener());
         reporter = new InventoryReporter(environment, disk, identity, store);
         chunkServer = new ChunkServer(environment, files, store);
         fetcher = new FetchScheduler(

@@ -39,12 +39,16 @@ final class BlobStore {
     private final Environment environment;
     private final Disk disk;
     private final BlobFiles files;
+    private final BlobFiles rereadFiles;
     private final Listener listener;
     private final Map<BlobRef, StoredCopy> copies = new LinkedHashMap<>();
     private final Map<BlobRef, Queue<Runnable>> operations = new LinkedHashMap<>();
 
     /** The blobs for which another read of the file is scheduled. */
     private final Set<BlobRef> unreadableBlobs = new HashSet<>();
+
+    /** The version of each file that is outside the index because it could not be read, and may still be intact. */
+    private final Map<BlobRef, Long> unreadableVersions = new LinkedHashMap<>();
 
     private boolean isRecovered;
     private long lastVersion;
@@ -67,10 +71,12 @@ final class BlobStore {
         boolean isVerified;
     }
 
-    BlobStore(Environment environment, Disk disk, BlobFiles files, Listener listener) {
+    /** {@code rereadFiles} are the same as {@code files}, for the repeated reads of a file that is outside the index. */
+    BlobStore(Environment environment, Disk disk, BlobFiles files, BlobFiles rereadFiles, Listener listener) {
         this.environment = environment;
         this.disk = disk;
         this.files = files;
+        this.rereadFiles = rereadFiles;
         this.listener = listener;
     }
 
@@ -113,6 +119,17 @@ final class BlobStore {
         return Optional.ofNullable(copies.get(blob))
                 .map(copy -> new BlobMessage.Copy(
                         blob, copy.version, copy.isConfirmed, listener.isRequired(blob), copy.claim));
+    }
+
+    List<BlobMessage.Copy> listUnreadableCopies() {
+        return unreadableVersions.keySet().stream()
+                .flatMap(blob -> findUnreadableCopy(blob).stream())
+                .toList();
+    }
+
+    Optional<BlobMessage.Copy> findUnreadableCopy(BlobRef blob) {
+        return Optional.ofNullable(unreadableVersions.get(blob))
+                .map(version -> new BlobMessage.Copy(blob, version, true, false, BlobClaim.UNKNOWN));
     }
 
     /** Adds the file of the finished {@code writer}, replacing any existing copy. A {@code claim} confirms it. */
@@ -199,8 +216,12 @@ final class BlobStore {
 
     void deleteCopy(BlobRef blob, long expectedVersion) {
         enqueueOperation(blob, () -> {
-            StoredCopy copy = copies.get(blob);
-            if (copy != null && copy.version == expectedVersion && !listener.isRequired(blob)) {
+            boolean hasVersion = findCopy(blob)
+                    .or(() -> findUnreadableCopy(blob))
+                    .filter(copy -> copy.version() == expectedVersion)
+                    .isPresent();
+            if (hasVersion && !listener.isRequired(blob)) {
+                unreadableVersions.remove(blob);
                 removeCopy(blob);
                 deleteFile(blob);
             } else {
@@ -240,9 +261,10 @@ final class BlobStore {
             }
             onFailure.accept(failure);
         };
+        boolean isIndexed = containsBlob(blob);
         environment.submit(
                 Lane.DISK,
-                () -> files.verifyContent(blob),
+                () -> (isIndexed ? files : rereadFiles).verifyContent(blob),
                 isIntact -> {
                     if (isIntact) {
                         verifiedBytes += blob.sizeBytes();
@@ -250,17 +272,30 @@ final class BlobStore {
                     } else {
                         reportLoss.accept(
                                 new IOException(BlobFiles.getPath(blob) + " does not match its size and hash"));
+                        clearUnreadable(blob);
                         deleteFile(blob);
                     }
                 },
                 failure -> {
                     reportLoss.accept(failure);
                     // A read error says nothing about the content and this copy may be the last one, so the file stays.
-                    if (retryCount < MAX_MISSING_FILE_RETRIES || !(failure instanceof NoSuchFileException)) {
+                    boolean hasFile = !(failure instanceof NoSuchFileException);
+                    if ((isIndexed || hasFile) && unreadableVersions.putIfAbsent(blob, ++lastVersion) == null) {
+                        listener.handleChanged(blob);
+                    }
+                    if (retryCount < MAX_MISSING_FILE_RETRIES || hasFile) {
                         scheduleRestoration(blob, retryCount);
+                    } else {
+                        clearUnreadable(blob);
                     }
                     finishOperation(blob);
                 });
+    }
+
+    private void clearUnreadable(BlobRef blob) {
+        if (unreadableVersions.remove(blob) != null) {
+            listener.handleChanged(blob);
+        }
     }
 
     private void scheduleRestoration(BlobRef blob, int retryCount) {
@@ -293,6 +328,7 @@ final class BlobStore {
 
     private void addCopy(BlobRef blob, Optional<BlobClaim> claim, boolean isVerified) {
         boolean isNew = !containsBlob(blob);
+        unreadableVersions.remove(blob);
         StoredCopy copy = copies.computeIfAbsent(blob, _ -> new StoredCopy());
         copy.version = ++lastVersion;
         copy.claim = copy.claim.mergeWith(claim.orElse(BlobClaim.NONE));

@@ -129,10 +129,21 @@ final class InventoryReporter {
                 subscriber.acknowledgedSequence == 0 ? store.getBlobs() : subscriber.pendingChanges.keySet()) {
             store.findCopy(blob).ifPresentOrElse(copies::add, () -> removed.add(blob));
         }
+        List<BlobMessage.Copy> unreadableCopies = subscriber.acknowledgedSequence == 0
+                ? store.listUnreadableCopies()
+                : removed.stream()
+                        .flatMap(blob -> store.findUnreadableCopy(blob).stream())
+                        .toList();
         environment.send(
                 address,
                 new BlobMessage.Inventory(
-                        identity, subscriber.acknowledgedSequence, sequence, copies, removed, freeBytes));
+                        identity,
+                        subscriber.acknowledgedSequence,
+                        sequence,
+                        copies,
+                        removed,
+                        unreadableCopies,
+                        freeBytes));
         subscriber.sentSequence = sequence;
         long sendCount = ++subscriber.sendCount;
         environment.schedule(subscriber.retryNanos, () -> {

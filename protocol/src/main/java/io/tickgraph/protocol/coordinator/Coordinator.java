@@ -348,20 +348,23 @@ public final class Coordinator implements Node, ClusterService {
     public boolean areBlobsReplicated(ClusterState state, String workerName) {
         // A lost blob stays referenced, and must not keep a drain from ending unless the worker may be its holder.
         boolean omitsMissingBlobs = catalog.hasInventory(workerName);
+        Set<BlobRef> unreadableBlobs = catalog.findUnreadableBlobs(workerName);
         Set<List<BlobRef>> reproducibleSnapshots = references.listReproducibleSnapshots(state);
         int minMachineCount = WorkerRegistry.limitReplicaCount(state, Submission.COMMIT_COPY_COUNT);
         return references.isComplete(state)
                 && Stream.concat(
                                 references.listInputGroups(state).stream(),
                                 references.listDerivedGroups(state).stream())
-                        .map(group -> omitsMissingBlobs || reproducibleSnapshots.contains(group)
-                                ? omitMissingBlobs(group)
-                                : group)
+                        .map(group -> reproducibleSnapshots.contains(group)
+                                ? omitMissingBlobs(group, Set.of())
+                                : omitsMissingBlobs ? omitMissingBlobs(group, unreadableBlobs) : group)
                         .allMatch(group -> catalog.isFullyReplicated(group, minMachineCount));
     }
 
-    private List<BlobRef> omitMissingBlobs(List<BlobRef> group) {
-        return group.stream().filter(blob -> !catalog.isMissing(blob)).toList();
+    private List<BlobRef> omitMissingBlobs(List<BlobRef> group, Set<BlobRef> awaitedBlobs) {
+        return group.stream()
+                .filter(blob -> awaitedBlobs.contains(blob) || !catalog.isMissing(blob))
+                .toList();
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Records for clients what the planner has done: takeovers, replays and migrations, and the current layout. */
 final class ActivityRecorder {
@@ -150,16 +151,34 @@ final class ActivityRecorder {
     private Activity.ShardLayout describeShard(ClusterView view, ShardAssignment assignment) {
         int shard = assignment.shard();
         Optional<WorkerState> primary = assignment.findPrimary().map(view::getWorker);
-        List<String> replicas = assignment.members().stream()
-                .map(view::getWorker)
-                .filter(worker -> worker.health().isAvailable()
-                        && (worker.getReplica(shard).lastTick() >= 0
-                                || view.shards().get(shard).committedTick() < 0))
-                .map(WorkerState::name)
-                .toList();
         return new Activity.ShardLayout(
                 primary.map(WorkerState::name).orElse(""),
-                replicas,
+                listReplicas(view, assignment),
                 primary.map(worker -> worker.getReplica(shard).checkpointTick()).orElse(-1));
+    }
+
+    /**
+     * A drain counts the listed workers that are not drained. So one whose disk lacks committed ticks is omitted unless enough
+     * others have them. Otherwise it stays, so that a third replica that lags behind a commit does not change the layout.
+     */
+    private List<String> listReplicas(ClusterView view, ShardAssignment assignment) {
+        int shard = assignment.shard();
+        int committedTick = view.shards().get(shard).committedTick();
+        List<WorkerState> holders = assignment.members().stream()
+                .map(view::getWorker)
+                .filter(worker -> worker.health().isAvailable()
+                        && (worker.getReplica(shard).lastTick() >= 0 || committedTick < 0))
+                .toList();
+        Predicate<WorkerState> isDrained =
+                worker -> proposer.getCluster().drainedWorkerNames().contains(worker.name());
+        Predicate<WorkerState> isCurrent =
+                worker -> committedTick < 0 || worker.getReplica(shard).durableTick() >= committedTick;
+        boolean hasEnoughCopies =
+                holders.stream().filter(isCurrent.and(isDrained.negate())).count()
+                        >= proposer.getRun().submission().getRequiredCopyCount();
+        return holders.stream()
+                .filter(worker -> hasEnoughCopies || isCurrent.test(worker) || isDrained.test(worker))
+                .map(WorkerState::name)
+                .toList();
     }
 }

@@ -57,7 +57,7 @@ public final class Worker implements Node {
         var disk = new MonitoredDisk(dataDisk);
         this.environment = environment;
         this.settings = settings;
-        blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
+        blobs = new BlobNode(environment, disk, dataDisk, settings.identity(), settings.coordinatorAddresses());
         var transfers = new TransferScheduler(settings.checkpointBytesPerSecond(), environment::getNanos);
         var memory = new MemoryBudget(
                 settings.memoryLimitBytes(), () -> settings.machineMemoryBytes() / transfers.getSharingWorkerCount());

@@ -95,6 +95,20 @@ class BlobTransferTest {
         assertArrayEquals(CONTENT, fetchBlob(holder, blob, Duration.ofSeconds(40)));
     }
 
+    @Test
+    void deletesUnreadableFileOnlyAfterItsLastReference() {
+        var holder = cluster.workers.getFirst();
+        BlobRef blob = holder.storeBlob(CONTENT);
+        holder.disk.failureProbability = 1;
+        assertTrue(holder.readBlob(blob).isEmpty());
+        cluster.derivedGroups.add(List.of(blob));
+        cluster.runFor(Duration.ofMinutes(62));
+        assertTrue(holder.disk.holdsDurably(blob));
+
+        cluster.derivedGroups.clear();
+        cluster.runUntil(() -> !holder.disk.holdsDurably(blob), Duration.ofMinutes(1));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {250_000, 1_250_000, 12_500_000})
     void repeatsFewChunksOnSlowLink(long linkBytesPerSecond) {

@@ -1,5 +1,6 @@
 package io.tickgraph.server.http;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -180,6 +181,14 @@ class StoredDataRoutesTest {
                 isRecomputable ? LAST_TICK : 5,
                 outputs.path("parts").findValues("last_tick").getLast().asInt());
         assertEquals(isRecomputable, !outputs.path("reason").asText().contains("ticks 6..20"), outputs::toString);
+        if (!isRecomputable) {
+            int lastTick =
+                    outputs.path("parts").findValues("last_tick").getLast().asInt();
+            expectFailure(
+                    AssertionError.class,
+                    "The failed run lacks rows",
+                    () -> assertEquals(LAST_TICK, lastTick, "The failed run lacks rows"));
+        }
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
         api.assertStatus(204, "DELETE", run);
     }
