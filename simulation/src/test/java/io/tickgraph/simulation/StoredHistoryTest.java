@@ -138,10 +138,11 @@ class StoredHistoryTest {
             for (Host host : script.cluster.coordinators) {
                 Coordinator coordinator = restartWithoutBlobs(host, blobs);
                 host.disk.isReadOnly = true;
-                if (!script.world.queue.runUntil(coordinator::hasCaughtUp, 60 * SECOND_NANOS)) {
-                    host.disk.isReadOnly = false;
-                    script.runUntil("the catch-up of " + host.name, coordinator::hasCaughtUp);
-                }
+                assertFalse(
+                        script.world.queue.runUntil(coordinator::hasCaughtUp, 60 * SECOND_NANOS),
+                        host.name + " votes without the history");
+                host.disk.isReadOnly = false;
+                script.runUntil("the catch-up of " + host.name, coordinator::hasCaughtUp);
             }
 
             script.cluster.coordinators.forEach(host -> host.disk.isReadOnly = false);

@@ -2,6 +2,7 @@ package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
@@ -79,10 +80,27 @@ class HeapLimitTest extends SystemTestBase {
         waitForSuccess(submitRun(createRowsWorkload(3500, 1)));
     }
 
+    /** Each tick has about 520 MB of rows. The run may fail, because the jar's process has a heap of the same size. */
+    @Test
+    void survivesRunWhoseRowsOfOneTickExceedTheHeap() throws Exception {
+        String worker = cluster.listWorkers().getFirst();
+        Path graph = generateGraph(6400, 64, "--mean-degree", 2);
+        TestRun run = submitRun(createRowsWorkload(graph, 8000, 1));
+        RunStatus lastStatus = Polling.waitUntil(
+                "the end or the pause of the run",
+                run::getStatus,
+                status ->
+                        status.state().isTerminal() || status.state() == RunState.PAUSED || !cluster.isRunning(worker));
+        assertTrue(cluster.isRunning(worker), lastStatus::toString);
+
+        assertRunCompletes(submitRun(createAuditWorkload(graph).withOverrides("ticks=3")));
+        assertTrue(cluster.isRunning(worker));
+    }
+
     /** Each tick has about 70 MB of rows. */
     @Test
     void completesRunWhoseRowsOfSeveralTicksExceedTheHeap() throws Exception {
-        waitForSuccess(submitRun(createRowsWorkload(1100, 8)));
+        waitForSuccess(submitRun(createRowsWorkload(1100, 30)));
     }
 
     /** One tick of each run fits in half of the heap, but not one of all three. */
