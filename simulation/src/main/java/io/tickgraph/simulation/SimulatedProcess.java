@@ -13,8 +13,10 @@ import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -200,6 +202,13 @@ final class SimulatedProcess implements Environment {
                 | CancellationException
                 | TrackingEngine.InjectedException
                 | SimulatedDisk.PowerLoss failure) {
+            return () -> onFailure.accept(failure);
+        } catch (OutOfMemoryError failure) {
+            // Only a worker's own refusal is simulated, not an exhausted heap of this JVM.
+            if (Arrays.stream(failure.getStackTrace())
+                    .noneMatch(frame -> frame.getClassName().equals(PinnedHeap.Reservation.class.getName()))) {
+                throw failure;
+            }
             return () -> onFailure.accept(failure);
         } catch (Exception failure) {
             throw new AssertionError("A task failed for a reason that no injected fault explains", failure);

@@ -83,6 +83,12 @@ final class TrackingEngine implements Engine {
 
     long processLimitBytes = Long.MAX_VALUE;
 
+    /** If positive, the estimated heap of every executor. */
+    long executorHeapBytes;
+
+    /** The output of every shard in the ticks that are keys, in place of the model's. */
+    final Map<Integer, byte[]> outputsByTick = new HashMap<>();
+
     /** The numbers of the programs that have a process. */
     final BitSet startedPrograms = new BitSet();
 
@@ -177,6 +183,9 @@ final class TrackingEngine implements Engine {
                         case "getPeakProcessBytes" -> {
                             return startedPrograms.get(programNumber) ? processBytes : 0L;
                         }
+                        case "estimateExecutorHeapBytes" -> {
+                            return executorHeapBytes > 0 ? executorHeapBytes : result;
+                        }
                         default -> {}
                     }
                     return methodName.equals("createExecutor")
@@ -251,6 +260,10 @@ final class TrackingEngine implements Engine {
                 programsByShardTick
                         .computeIfAbsent(List.of(shard, lastTick.get()), _ -> new BitSet())
                         .set(programNumber);
+                byte[] output = outputsByTick.get(lastTick.get());
+                if (output != null) {
+                    return copyResult(tick, tick.digest(), tick.contributions(), output.clone());
+                }
                 if (lastTick.get() == staticStateTick) {
                     int earlierCount = staticCountsByProgram.merge(programNumber, 1, Integer::sum) - 1;
                     return addToFirstCount(tick, earlierCount);
@@ -303,6 +316,10 @@ final class TrackingEngine implements Engine {
     }
 
     private static TickResult copyResult(TickResult tick, long digest, long[] contributions) {
+        return copyResult(tick, digest, contributions, tick.output());
+    }
+
+    private static TickResult copyResult(TickResult tick, long digest, long[] contributions, byte[] output) {
         return new TickResult(
                 tick.outbox(),
                 digest,
@@ -310,7 +327,7 @@ final class TrackingEngine implements Engine {
                 tick.nextWakeTick(),
                 tick.signalsSent(),
                 tick.signalsApplied(),
-                tick.output());
+                output);
     }
 
     private static <T> T interceptCalls(Class<T> type, T target, Interceptor interceptor) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.admission;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -503,6 +504,38 @@ class AdmissionTest {
         stallRun(stalledId, Stall.Resource.DISK);
         IntStream.range(0, 3).forEach(_ -> resolveOvercommitAfter(6));
         assertEquals(expected, getSuspension(runId));
+    }
+
+    @Test
+    void preemptsOneOfTwoRunsWhoseSpillFilesFillTheDisk() {
+        assertTrue(countPreemptionsWhileSpillFilesFillTheDisk() > 0);
+    }
+
+    /**
+     * Expected to fail: see journal/bug-spilled-rows-deadlock-runs-on-disk.md. The scheduler treats a run of an earlier
+     * release like a sampled jar.
+     */
+    @Test
+    void preemptsOneOfTwoIrreproducibleRunsWhoseSpillFilesFillTheDisk() {
+        scenarioVersion--;
+        long preemptionCount = countPreemptionsWhileSpillFilesFillTheDisk();
+        expectFailure(
+                AssertionError.class,
+                "Neither run was pre-empted",
+                () -> assertTrue(preemptionCount > 0, "Neither run was pre-empted"));
+    }
+
+    /** Two runs have committed tick 4, and are stalled for 130 s with the spill files of tick 5. */
+    private long countPreemptionsWhileSpillFilesFillTheDisk() {
+        List<Long> runIds = List.of(submitRun(1), submitRun(1));
+        scheduleRuns();
+        diskBytesByRun.putAll(Map.of(1L, 690 * MIB, 2L, 280 * MIB));
+        for (long runId : runIds) {
+            fixture.updateRun(runId, StateFixture.createCommit(0, 4));
+            stallRun(runId, Stall.Resource.DISK);
+        }
+        runSchedulerFor(130);
+        return runIds.stream().mapToLong(this::countPreemptions).sum();
     }
 
     @Test
