@@ -6,6 +6,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [An abandoned upload registered a deleted graph again](bug-abandoned-upload-restores-deleted-graph.md)
 - [`--adjacent-only` dropped edges of a small graph](bug-adjacent-only-loses-edges.md)
 - [A backfilled run starved all but the first run that it overtook](bug-backfilled-run-starves-second-run.md)
+- [`--bind` with a real address was unreachable from its own Debian host](bug-bind-on-debian-host.md)
 - [Processes listened on all interfaces on Debian](bug-binds-all-interfaces.md)
 - [A flipped bit was taken for a torn write](bug-bit-flip-truncates-commit-log.md)
 - [A block that skips additions of 0 failed a correct jar](bug-block-skips-zero-additions.md)
@@ -13,22 +14,29 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A pause during the first election left a new cluster without a leader](bug-bootstrap-never-elects-after-pause.md)
 - [A failed `cluster bootstrap` could not be repeated](bug-bootstrap-not-repeatable.md)
 - [The terms of a setup round ended the worker](bug-census-exhausts-worker-heap.md)
+- [`check` passed a run whose ticks could not be read](bug-check-passes-unreadable-ticks.md)
 - [`check` reported a violation in a correct fork](bug-check-reports-false-violation-in-fork.md)
 - [A classifier failed between two active ticks](bug-classifier-called-while-inactive.md)
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
+- [A commented-out row became an edge unless its file had recognized names](bug-commented-row-imported-without-known-header.md)
 - [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
 - [Two bootstraps replace each other's members](bug-concurrent-bootstraps-livelock.md)
 - [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
 - [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
+- [Concurrent uploads of a large manifest ended a coordinator](bug-concurrent-large-uploads-end-coordinator.md)
 - [Two workers with one name replaced each other without end](bug-container-workers-share-name.md)
+- [A Hudi table, or a part in two formats, repeated edges](bug-converted-parts-double-edges.md)
 - [A copy of a local cluster answered the clients of its original](bug-copied-cluster-answers-for-original.md)
 - [A copied sweep deleted the original's runs](bug-copied-sweep-deletes-original-runs.md)
 - [Each attempt to open a corrupt log leaked 16 MiB](bug-corrupt-log-leaks-direct-memory.md)
+- [A corrupt received snapshot replaced an intact log](bug-corrupt-received-snapshot-purges-log.md)
 - [A crash during a snapshot's installation left a log that could not be opened](bug-crash-during-snapshot-install.md)
 - [A crash while Ratis truncated a closed segment left a log that could not be opened](bug-crash-during-truncation.md)
 - [A damaged start-up cache stopped a process for good](bug-damaged-startup-cache-stops-process.md)
-- [Python cannot repeat a fork at a date after its parent's deletion (open)](bug-date-fork-retry-needs-parent.md)
+- [The dashboard's filter missed a number as its card showed it](bug-dashboard-filter-misses-shown-number.md)
+- [The dashboard's filter missed values below 0.001](bug-dashboard-filter-misses-small-values.md)
+- [Python could not repeat a fork at a date after its parent's deletion](bug-date-fork-retry-needs-parent.md)
 - [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
 - [A deferred update that adds 0 failed a correct jar](bug-deferred-update-adds-zero.md)
 - [A replaced payload failed a correct jar](bug-deferred-update-replaces-broadcast.md)
@@ -36,17 +44,29 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A partition of a Delta Lake table was imported with its deleted rows](bug-delta-partition-accepted.md)
 - [A derived random stream drew the declared one's values](bug-derived-stream-key-ignored.md)
 - [A run that could never start discarded a higher run's state without end](bug-disk-stalled-run-discards-higher-run.md)
+- [A drain counted a replica that lacked committed ticks](bug-drain-counts-outdated-replica.md)
 - [A drain that left two machines never returned](bug-drain-hangs-below-three-machines.md)
 - [A pre-empted run held a drain](bug-drain-hangs-on-preempted-run.md)
 - [The drain of a lost machine waited for a snapshot](bug-drain-of-lost-machine-never-ends.md)
+- [A drain ended although the worker had the last copy of a blob](bug-drain-omits-unreadable-last-copy.md)
 - [A drain returned while the worker had the only copies](bug-drain-returns-with-only-copies.md)
 - [A drain within one of two machines never returned](bug-drain-small-cluster.md)
 - [The working directory's name changed the edges](bug-enclosing-directory-as-edge-column.md)
+- [A directory above the input changed EpiHiper and SocioPatterns graphs](bug-enclosing-directory-changes-epihiper-and-sociopatterns.md)
+- [The main effect of an EpiHiper sweep was the peak of the initial state](bug-epihiper-sweep-main-effect-is-peak-of-s.md)
+- [Runs waited for each other's executors on the heap](bug-executors-deadlock-on-heap.md)
 - [An export waited for a machine that had been drained](bug-export-after-shrink.md)
 - [A position was taken for a column's name](bug-export-categorical-position.md)
+- [An export gave a running run's memory to later runs](bug-export-gives-running-runs-memory-to-later-run.md)
+- [`export` replaced a file of a result directory](bug-export-replaces-result-file.md)
+- [An export of a large live run waited until that run ended](bug-export-waits-for-its-run.md)
 - [Entries whose fsync had failed were later counted as durable](bug-failed-fsync-then-power-loss.md)
+- [The last ticks of an earlier release's failed run cannot be checked for lost rows (open)](bug-failed-old-run-may-lack-last-rows.md)
+- [Two failures ended the repair of a run for good](bug-failed-repair-is-never-repeated.md)
 - [A failed sweep left tables of two studies](bug-failed-sweep-leaves-mixed-tables.md)
 - [Read errors on one worker failed a run](bug-flaky-reads-fail-run.md)
+- [The first row of a fork's new weekly table claimed a whole week](bug-fork-added-weekly-table-miscounts-ticks.md)
+- [A fork's replacement of a campaign by a stronger one missed its recipients](bug-fork-booster-misses-recipients.md)
 - [A fork changed a table's period or added dates](bug-fork-changes-table-columns.md)
 - [A fork changed a derived column's shared rows](bug-fork-derived-level-to-events.md)
 - [A fork redrew everyone's susceptibility](bug-fork-factor-order-redraws-susceptibility.md)
@@ -61,6 +81,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fork read a gauge's changes as events](bug-fork-redefines-gauge-as-events.md)
 - [A fork made recovered people susceptible without their immunity](bug-fork-reinfection-without-immunity.md)
 - [A vaccination that took the index of an ended one exceeded its count](bug-fork-removed-campaign-shifts-next-exceeds-count.md)
+- [A fork that only reordered the factors of `infectivity` was refused](bug-fork-reordered-infectivity-refused.md)
 - [A fork that replaced first doses by second doses gave none](bug-fork-replaced-to-campaign-gives-no-doses.md)
 - [A fork's request id ignored the parent](bug-fork-request-id-ignores-parent.md)
 - [A repeated fork got 404 after its parent's deletion](bug-fork-retry-after-parent-deletion.md)
@@ -69,40 +90,60 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fork gave drawn transitions other targets](bug-fork-transition-index-changes-outcome.md)
 - [A fork that changes the start of two started vaccinations is refused](bug-fork-two-edited-starts-refused.md)
 - [A fork vaccinated more people than `count`](bug-fork-vaccination-exceeds-count.md)
+- [A queued run's reason showed more unreserved memory than it needed](bug-fragmented-memory-reason.md)
 - [A full disk stopped the commit log, and so every deletion](bug-full-disk-blocks-deletion.md)
+- [A run lost its priority for good after a disk was full for 80 s](bug-full-disk-demotes-high-priority-run.md)
+- [A gap after the last output part was not noticed](bug-gap-after-last-output-part.md)
+- [Runs hung after the recovery from outdated coordinators](bug-given-up-commits-hang-runs.md)
 - [Graph manifests did not count toward the commit log's limit](bug-graph-manifests-outside-state-limit.md)
 - [The upload that repaired a graph was confirmed without copies](bug-graph-reupload-confirmed-without-copies.md)
 - [A Graphalytics graph in parts lost its direction](bug-graphalytics-parts-lose-direction.md)
 - [`--people` hid the vertices of `NAME.v`](bug-graphalytics-people-drops-vertices.md)
 - [A group column's function was ignored](bug-group-column-function-ignored.md)
+- [A group column could return an index without a label](bug-group-label-index-unchecked.md)
+- [`--header` dropped the first edge below NumPy's header](bug-header-option-drops-edge-below-comment-header.md)
+- [`--header` still dropped an edge below other comment headers](bug-header-option-drops-edge-below-unknown-names.md)
 - [A header cell with a line break was refused](bug-header-with-line-break.md)
+- [A people table without a header can be refused (a documented refusal)](bug-headerless-people-table-refused.md)
+- [A run near the heap limit for executors does not resume after a worker's restart (open)](bug-heap-limit-run-never-resumes-after-worker-restart.md)
+- [On several workers, a run waits without end for the executors' heap of a paused run (open)](bug-heap-refusal-on-several-workers-hangs-run.md)
 - [A run that could never continue pre-empted all lower runs without end](bug-heap-stalled-run-preempts-others.md)
 - [One hung disk stopped a run from storing its results](bug-hung-disk-blocks-export.md)
+- [Some iterations over identity keys were not refused](bug-identity-table-iterated-unchecked.md)
 - [Immunity through a seed into a susceptible state was refused](bug-immunity-through-seed-refused.md)
-- [A graph with a manifest above 15 MiB imports, but cannot be uploaded (open)](bug-imported-graph-too-large-to-upload.md)
+- [A graph with a manifest above 15 MiB imported, but could not be uploaded](bug-imported-graph-too-large-to-upload.md)
 - [A tiny infectivity attribute that a susceptibility offset was rounded up](bug-infectivity-attribute-clamped-silently.md)
 - [The lower tail of an infectivity attribute failed the run](bug-infectivity-attribute-tail-fails-run.md)
 - [Extreme infectivities were clamped](bug-infectivity-clamped-silently.md)
+- [`cluster init` renamed running non-voters](bug-init-renames-non-voters.md)
 - [A kill during a graph's replacement left neither graph](bug-interrupted-replacement-destroys-graph.md)
 - [The common pool changed a jar's results](bug-jar-common-pool-differs.md)
+- [A jar's process accepted a damaged graph file](bug-jar-graph-transfer-unchecked.md)
 - [A lookup table was refused as an iteration](bug-jar-lookup-table-refused.md)
 - [Hashing an object loaded its optional dependencies](bug-jar-optional-dependency-hash.md)
 - [A jar's output preceded the run id](bug-jar-print-corrupts-run-id.md)
 - [A jar that copied an identity map with `putAll` completed](bug-jar-putall-of-identity-map-completes.md)
 - [A jar that copied an identity map into a wrapper completed](bug-jar-putall-through-wrapper-completes.md)
 - [Triggers were refused as the keys of a hash table](bug-jar-trigger-key-refused.md)
+- [A partition cost a pending snapshot a copy](bug-k10-shared-blob-deleted-during-partition.md)
 - [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
+- [Two jars executed in turn, and the second "waited for CPU"](bug-k15-jars-wait-for-cpu.md)
+- [Recoveries without a fault, and false states](bug-k17-needless-recoveries.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)
 - [A miscalculation is committed under the default `verify` (open)](bug-k3-miscalculation-is-committed.md)
+- [A cancelled run loses its unsealed rows after two failed recoveries (open)](bug-k8-cancelled-run-loses-unsealed-rows.md)
+- [A lost history was not restored for the forks of a deleted run, or if 0.1.0 wrote it](bug-k8-deleted-parents-history.md)
 - [Some lost data is never recomputed (open)](bug-k8-lost-data-is-not-recomputed.md)
-- [A coordinator votes without the histories that it could not fetch (open)](bug-k9-voter-lacks-history.md)
+- [A lost snapshot cannot be recomputed after a rule is corrected (open)](bug-k8-snapshot-lost-before-rule-correction.md)
+- [A coordinator voted without the histories that it could not fetch](bug-k9-voter-lacks-history.md)
 - [A fault test waited for a pause that a snapshot made unnecessary](bug-kill-at-snapshot-tick-skips-pause.md)
+- [`cluster start` could create a second commit log](bug-killed-first-start-creates-second-log.md)
 - [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
 - [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)
 - [Commands executed a stranger's jar unasked](bug-known-k19-verify-executes-jar.md)
 - [A flipped bit in a graph copy committed wrong ticks](bug-known-k2-graph-copy-flip.md)
-- [Both executions agreed on a value in static state](bug-known-k4-static-state-agrees.md)
+- [Both executions agreed on a value in static state (open)](bug-known-k4-static-state-agrees.md)
 - [A block that depends on other rows completed with wrong results](bug-known-k5-block-depends-on-other-rows.md)
 - [A wrong deferral served wrong ticks](bug-known-k5-wrong-defer-declaration.md)
 - [One mistyped id turned all ids into text](bug-known-k6-mistyped-id.md)
@@ -110,7 +151,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A misspelled key of a referenced file was ignored](bug-known-k6-referenced-key.md)
 - [A resumed sweep reused damaged or foreign results](bug-known-k7-sweep-reuses-damaged-parquet.md)
 - [A KONECT size line of two numbers disabled the truncation check](bug-konect-size-line-of-two-numbers.md)
-- [Large ended runs block their owner's submissions (open)](bug-large-finished-runs-block-submissions.md)
+- [Large ended runs blocked their owner's submissions](bug-large-finished-runs-block-submissions.md)
+- [A jar's large result paused and resumed its run without end](bug-large-jar-reply-pauses-repeatedly.md)
 - [A run with a large shard stayed paused although it fitted](bug-large-shard-fragmentation.md)
 - [With `--header`, the header of a later part became an edge](bug-later-part-header-imported-as-edge.md)
 - [Short pauses of the leader postponed repairs without limit](bug-leader-pauses-postpone-output-repair.md)
@@ -118,9 +160,13 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [The chart's legend showed another tick after a resize](bug-legend-tick-after-resize.md)
 - [A life table's last row ignored its `n`](bug-life-table-last-row-ignores-n.md)
 - [Rows with a localized spreadsheet error were dropped as comments](bug-localized-error-row-dropped.md)
+- [Rounded codes were still accepted above 2^53 or beside a leading zero](bug-long-rounded-codes-accepted.md)
 - [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)
+- [A lost page of finished runs blocks submissions (open)](bug-lost-page-blocks-submissions.md)
 - [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
 - [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
+- [Executors of thousands of shards take heap outside any budget (open)](bug-many-shards-exhaust-heap.md)
+- [A missing part went unnoticed in a directory or a pattern](bug-missing-part-in-directory-accepted.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
 - [One code became the labels `1` and `1.0`](bug-numeric-label-split-across-parts.md)
 - [Older runs pre-empted another owner's run that was ahead of them](bug-older-runs-preempt-fair-share-backfill.md)
@@ -130,8 +176,9 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [The recovery from outdated coordinators halted on a worker's witness](bug-outdated-procedure-halts-on-worker-witness.md)
 - [Processes executed the previous build from the start-up cache](bug-outdated-startup-cache-used.md)
 - [Results replaced a user's file](bug-output-overwrites-input-file.md)
-- [Output rows of consecutive ticks end a worker with a small heap (open)](bug-output-rows-of-several-ticks-end-worker.md)
+- [Output rows of consecutive ticks ended a worker with a small heap](bug-output-rows-of-several-ticks-end-worker.md)
 - [Overlapping repairs deleted output rows](bug-overlapping-output-repairs-drop-rows.md)
+- [The first run of the queue could not pre-empt a run that had overtaken it](bug-overtaken-run-starves.md)
 - [The header `sender,recipient,0` became an edge](bug-pandas-count-header-as-edge.md)
 - [Parquet durations arrived in their storage unit](bug-parquet-duration-raw-units.md)
 - [Sources in a pandas index reversed all edges](bug-parquet-index-reverses-edges.md)
@@ -145,45 +192,70 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A run that only an idle cluster admitted waited behind any paused run](bug-paused-run-blocks-queue.md)
 - [A run was paused on disks with 1.9 times its estimate](bug-paused-with-twice-the-estimated-disk.md)
 - [An ignored column of people was not reported](bug-people-first-column-dropped-silently.md)
+- [A weekly table had an extra row while its run was unfinished](bug-period-table-has-extra-row-during-run.md)
+- [Pre-emptions and unrelated faults failed a correct run](bug-preemptions-count-as-corrupt-attempts.md)
 - [The Python client deadlocked on a command's stdout](bug-python-deadlocks-on-stdout.md)
+- [Python raised `OSError` for an override above 128 KiB](bug-python-long-override-raises-oserror.md)
 - [Python raised the base exception in an outage](bug-python-outage-wrong-exception.md)
 - [`read_table` silently omitted committed ticks](bug-python-table-silently-truncated.md)
 - [`read_ticks` lacked the counters that a fork adds](bug-python-ticks-lack-fork-counters.md)
 - [One rack held every copy of a graph file](bug-rack-holds-all-graph-copies.md)
 - [A run on a busy cluster had all replicas in one rack](bug-rack-run-placed-in-one-rack.md)
 - [One read-only disk stopped forks and exports](bug-read-only-disk-blocks-forks.md)
+- [`read_table` returned ticks that became suspect during its wait](bug-read-table-misses-suspect-ticks.md)
 - [`read_table` timed out on a healthy long run](bug-read-table-times-out-on-long-run.md)
+- [An ended run with a record above 64 MiB stays in the commit log (open)](bug-record-above-64-mib-stays-in-log.md)
 - [A threshold by group ended every coordinator](bug-regional-threshold-kills-coordinators.md)
 - [An oversized commit was retried forever](bug-regional-threshold-never-commits.md)
 - [A new host name paused every run of a cluster of one machine](bug-renamed-worker-pauses-all-runs.md)
+- [The HTTP API dropped the first of two equal keys](bug-repeated-json-key-accepted.md)
 - [A repeated vaccine was given in every tick](bug-repeated-vaccine-doses-every-tick.md)
+- [A replaced coordinator's old machine took the vote again](bug-replaced-coordinator-takes-vote.md)
 - [A requested snapshot of the final tick was dropped](bug-requested-final-snapshot-evicted.md)
+- [A requested snapshot was aborted without a fault](bug-requested-snapshot-aborted-without-fault.md)
+- [A lost snapshot of `snapshot_ticks` was not restored](bug-requested-snapshot-stays-lost.md)
 - [After a restart, a run committed on one machine of three](bug-restart-commits-on-one-machine.md)
 - [A restarted coordinator exhausted the leader's heap](bug-restart-with-large-log-ends-leader.md)
+- [Leaders that keep restarting postpone repairs (open)](bug-restarting-leaders-postpone-repairs.md)
 - [A repeated request id returned an earlier release's results](bug-resubmission-returns-uncorrected-run.md)
 - [The stored rows of a cancelled run on full disks could not be read](bug-results-hang-after-cancel.md)
+- [The results of an old run waited for a recomputation that could not start](bug-results-of-old-run-wait-for-recomputation.md)
+- [The first `results` after an upgrade replaced an old jar's rows](bug-results-replace-rows-of-old-jar-run.md)
 - [`verify = "replay"` continued a sampled run](bug-resume-keeps-sampled-verify.md)
 - [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
+- [A paused run lost its priority after a worker's outage](bug-resumed-run-loses-priority.md)
 - [An outdated log grew past the sequence that a worker had seen](bug-rollback-guard-counts-own-proposals.md)
+- [Codes that a spreadsheet had rounded became an integer attribute](bug-rounded-codes-in-people-table.md)
 - [Ids rounded to six digits merged people](bug-rounded-ids-merged.md)
-- [Rows below the limit end a worker with a small heap (open)](bug-rows-below-limit-end-worker.md)
+- [Output rows below their limit ended the worker or stalled the run](bug-rows-below-limit-end-worker.md)
 - [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
 - [`run --output` gave up in an outage after the run](bug-run-output-exits-in-outage.md)
 - [Samples refused two documented date forms](bug-samples-refuse-documented-dates.md)
 - [A schedule's weekdays had to be lower case](bug-schedule-weekday-letter-case.md)
+- [A second execution blamed the model for a damaged graph copy](bug-second-execution-blames-model-for-graph-copy.md)
 - [Seeded recovered people had no immunity](bug-seed-immunity-without-path.md)
 - [A seed of an exposed person was no case in `rt`](bug-seed-missing-from-rt.md)
 - [A later seed changed earlier ticks](bug-seed-position-changes-earlier-ticks.md)
+- [Stopping a worker counted as a crash of the jar](bug-shutdown-counts-as-jar-crash.md)
 - [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
+- [A Slurm job ended if a coordinator failed before `bootstrap`, or if one `status` failed](bug-slurm-job-ends-before-bootstrap.md)
 - [The Slurm job did not start on nodes whose name is a loopback address](bug-slurm-job-fails-on-debian-hosts.md)
+- [A faulty disk made the leader evict snapshots](bug-snapshots-evicted-beside-faulty-disk.md)
+- [Several snapshots in one update could exceed the size of a command](bug-snapshots-exceed-command-size.md)
 - [The time of SocioPatterns rows was read as an id](bug-sociopatterns-time-as-id.md)
+- [Spill files and checkpoints of one run's rows fill a small disk (open)](bug-spilled-rows-block-their-own-seal.md)
+- [Runs that cannot be recomputed deadlock on the disk space of their spilled rows (open)](bug-spilled-rows-deadlock-runs-on-disk.md)
 - [Split parts with names as ids could not be imported](bug-split-parts-with-names.md)
 - [A delayed deletion removed a graph that was registered later](bug-stale-delete-removes-registered-graph.md)
+- [`cluster start` exited with 0 when its coordinators refused an upgrade](bug-start-hides-refused-upgrade.md)
 - [`cluster start` through another path broke a running cluster](bug-start-through-other-path-breaks-cluster.md)
 - [A state file of another run remained beside new results](bug-state-file-of-other-run-remains.md)
+- [A coordinator could fetch the state again and again](bug-state-transfer-repeats.md)
 - [Commands exited with 0 without their output](bug-stdout-write-error-exits-zero.md)
 - [A stopped non-voter kept history in the commit log](bug-stopped-non-voter-pauses-run.md)
+- [A run waited without a reason for a primary on a hung disk](bug-stranded-primary.md)
 - [A copy of a part doubled its edges](bug-stray-part-doubles-edges.md)
+- [A sweep could not resume after a fork's parent was deleted](bug-sweep-blocked-after-parent-deletion.md)
 - [A sweep's charts invented and omitted ticks](bug-sweep-chart-pads-with-zero.md)
 - [`--delete-runs` deleted a user's graph](bug-sweep-deletes-users-graph.md)
 - [A sweep's file override discarded a grid value](bug-sweep-file-discards-grid-key.md)
@@ -192,8 +264,13 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A merged table had two columns of one name](bug-sweep-merged-table-repeats-column.md)
 - [A sweep on a graph with many labels exhausted a coordinator's heap](bug-sweep-on-many-labels-kills-coordinator.md)
 - [A sweep reported another run's results under a row's label](bug-sweep-reuses-other-runs-directory.md)
+- [A repeated sweep stopped at a damaged manifest](bug-sweep-stops-at-damaged-manifest.md)
 - [A sweep took a full disk for an outage](bug-sweep-waits-on-full-disk.md)
+- [A table that one fork removed and the next added again had a gap](bug-table-added-again-has-gap.md)
+- [A write that lacked only its last byte could keep a member from starting](bug-torn-checksum-byte-stops-member.md)
+- [Trimming left all copies in one rack](bug-trimming-leaves-one-rack.md)
 - [A truncated part among several SNAP files was accepted](bug-truncated-part-accepted.md)
+- [A run paused for disk although two copies of each shard fitted](bug-two-copies-would-fit.md)
 - [Long decimals and corrupt pages of Parquet files were misread](bug-u1-parquet-misread.md)
 - [A replaced vaccine inherited another's dose records](bug-U2.md)
 - [A replicate without events peaked in tick 0](bug-U3.md)
@@ -201,12 +278,18 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [The dashboard and the events reported faults that had not happened](bug-u5-false-states.md)
 - [The dashboard listed other runs, and showed the values of other ticks](bug-u6-wrong-values.md)
 - [A stalled fsync ended a coordinator](bug-u7-stalled-disk-ends-coordinator.md)
+- [An undone drain left runs with one replica](bug-undone-drain-leaves-one-replica.md)
+- [One unreadable file made a disk faulty for good](bug-unreadable-blob-is-a-permanent-fault.md)
 - [One unreadable disk stopped every new run](bug-unreadable-disk-blocks-runs.md)
 - [Intact blob files were deleted because they could not be opened](bug-unreadable-last-copies-deleted.md)
-- [Runs deadlock on the heap for their unsealed rows (open)](bug-unsealed-rows-deadlock-runs.md)
+- [Runs deadlocked on the heap for their unsealed rows](bug-unsealed-rows-deadlock-runs.md)
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
+- [The upgrade check missed most reasons for which a jar's run cannot continue](bug-upgrade-check-misses-jar-rules.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
+- [An upgrade dropped the rows of a jar's run although one coordinator refused it](bug-upgrade-of-old-jar-run-drops-rows.md)
+- [A JVM that could not start made a valid jar invalid](bug-validator-start-blames-model.md)
 - [A run with `verify = "all"` that fitted was paused for good](bug-verify-all-standby-placement.md)
+- [`verify` rejects an earlier download of a fork's new weekly table (intended)](bug-verify-fails-earlier-fork-with-added-table.md)
 - [`verify` passed a directory that had lost a state file](bug-verify-passes-without-state-file.md)
 - [A wake scale saw the result of an early update](bug-wake-scale-after-early-update.md)
 - [`--weight-scale` was ignored without a weight column](bug-weight-scale-ignored.md)

@@ -14,6 +14,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - An upgrade registers the last run's workers even if they were removed, so new runs pause until those are drained.
 - "Replacing a coordinator" leaves no quorum with one or two voters.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
+- A drain waits without limit for a last copy that never becomes readable, and only the worker's log names the file.
 - A faulty disk is recognized by the English messages of EIO and EROFS. An EIO on a checkpoint is a `corruption` event.
 
 ## Runs
@@ -21,6 +22,11 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - Pausing the primary of a dense heavy shard stopped commits for up to 8 s despite a standby. Seen on shared cores.
 - A run with few large shards was admitted, and then paused for disk for 53 s. Seen once.
 - A demoted run whose stall ended without a sign waits 5 minutes or more for its retry.
+- After an outage of all workers, repeated pauses of those that return postpone the takeover from one that stays away. Seen twice.
+- On one machine with two workers, stopping the one that has all replicas costs a recomputation. Seen.
+- The limit on one shard's signals may make a run pause and resume repeatedly. Bodies of 64 MiB other than manifests have no budget.
+- A run that its own export pre-empts has the event "Pre-empted for run N" with its own id.
+- Once, at a load average of 140, `demo` killed a worker and reported no takeover. The worker had probably just lost its primaries.
 - Jobs have no general timeout, and no command cancels a recomputation.
 - Evacuation from a failed disk displaces no standby. A stall that a faulty disk causes can pre-empt a run that exceeds its reservation.
 - A hung page fault in a mapped blob is not timed. Coordinators' disks are not monitored.

@@ -780,6 +780,22 @@ class AdmissionTest {
     }
 
     @Test
+    void targetResumesAfterItsExportAheadOfOtherOwners() {
+        long targetId = submitRun("ann", Priority.NORMAL, 60, 0);
+        long smallId = submitRun("ann", Priority.NORMAL, 10, 0);
+        scheduleRuns();
+        submitRun("bob", Priority.NORMAL, 60, 0);
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        long exportId = fixture.state.nextRunId();
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 2));
+        runSchedulerFor(20);
+        assertActiveRuns(smallId, exportId);
+        fixture.applyCommand(new Command.DeleteRun(exportId));
+        scheduleRuns();
+        assertActiveRuns(targetId, smallId);
+    }
+
+    @Test
     void exportWaitsForOtherRunsIfItFitsBesideItsTarget() {
         long targetId = submitRun(40);
         submitRun(40);
