@@ -38,7 +38,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     /** A recomputation is executed once and compared afterwards, so a miscalculation may reach its ticks. */
     boolean hasMiscalculation;
 
-    /** Whether a miscalculation has failed a user's run that replays all ticks. */
+    /** Whether a miscalculation has failed a user's run that replays all ticks, or was committed without a standby. */
     boolean hasFailedOnDifference;
 
     private final Set<Long> wrongRecomputationIds = new HashSet<>();
@@ -186,13 +186,36 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             world.checkInvariant(
                     run.lifecycle().getState() != RunState.PAUSED, () -> "P5: a paused run committed a tick");
             checkTicks(run, previous.getCommittedTick() + 1);
+            checkVerifiedTick(previous, run);
             run.progress()
                     .frontier()
-                    .filter(_ -> run.getSpec().executesTwice())
+                    .filter(_ ->
+                            run.getSpec().executesTwice() || (run.getSpec().prefersStandbys() && !isExecutedOnce(run)))
                     .ifPresent(frontier -> checkSecondExecution(previous.getCommittedTick(), frontier));
             run.progress()
                     .frontier()
                     .ifPresent(frontier -> checkDurability(run, previous.getCommittedTick(), frontier));
+        }
+    }
+
+    /** Returns whether the run's latest verification event announces commits without a second execution. */
+    private static boolean isExecutedOnce(RunRecord run) {
+        return run.activity().events().reversed().stream()
+                .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
+                .findFirst()
+                .filter(event -> event.detail().contains("after one execution"))
+                .isPresent();
+    }
+
+    private void checkVerifiedTick(RunRecord previous, RunRecord run) {
+        for (int tick = previous.getVerifiedTick() + 1; tick <= run.getVerifiedTick(); tick++) {
+            for (int shard = 0; shard < run.getSpec().getShardCount(); shard++) {
+                String position = "tick " + tick + " of shard " + shard;
+                // No program has executed a tick in which the shard slept.
+                world.checkInvariant(
+                        engine.countPrograms(shard, tick) != 1,
+                        () -> "verified_tick covers " + position + ", which was executed once");
+            }
         }
     }
 
@@ -228,6 +251,11 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             if (hasMiscalculation && run.isInternal() && !isExpected) {
                 world.recordPath("observed: wrong recomputation", run.id());
                 wrongRecomputationIds.add(run.id());
+                return;
+            }
+            if (hasMiscalculation && !isExpected && tick > run.getVerifiedTick() && isExecutedOnce(run)) {
+                world.recordPath("observed: miscalculation committed without a standby", run.id());
+                hasFailedOnDifference = true;
                 return;
             }
             world.checkInvariant(isExpected, () -> "P1: tick " + tick + " differs from the reference");

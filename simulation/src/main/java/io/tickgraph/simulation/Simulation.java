@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -32,7 +33,7 @@ public final class Simulation {
 
     /** {@code mapVariant} replaces the variant of the workload that the seed draws. */
     static Result runSeed(long seed, IntUnaryOperator mapVariant) {
-        return runSeed(seed, mapVariant, false);
+        return runSeed(seed, variant -> Workload.getVariant(mapVariant.applyAsInt(variant), seed < 0), false);
     }
 
     /**
@@ -40,16 +41,23 @@ public final class Simulation {
      * tick may be committed. Without it, the same seed checks that every run finishes.
      */
     static Result runSeedWithMiscalculation(long seed) {
-        return runSeed(seed, IntUnaryOperator.identity(), true);
+        return runSeed(seed, variant -> Workload.getVariant(variant, seed < 0), true);
     }
 
-    private static Result runSeed(long seed, IntUnaryOperator mapVariant, boolean hasMiscalculation) {
+    /**
+     * Runs a seed with the default {@code verify} of built-in models. A miscalculation must fail no run, and may be committed
+     * only after an event has announced commits without a second execution.
+     */
+    static Result runSeedWithStandbys(long seed, boolean hasMiscalculation) {
+        return runSeed(seed, Workload::getDefaultModeVariant, hasMiscalculation);
+    }
+
+    private static Result runSeed(long seed, IntFunction<Workload> getWorkload, boolean hasMiscalculation) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
         }
-        Workload workload =
-                Workload.getVariant(mapVariant.applyAsInt(world.random.nextInt(Workload.VARIANT_COUNT)), seed < 0);
+        Workload workload = getWorkload.apply(world.random.nextInt(Workload.VARIANT_COUNT));
         try (var cluster = new SimulatedCluster(world, workload)) {
             addWorkers(cluster);
             IntSupplier optionalTick =
@@ -99,7 +107,7 @@ public final class Simulation {
         long shardBytes = Arrays.stream(spec.memoryBytes()).max().orElseThrow();
         // With scarce memory the run fits only while every machine is up, and only one run fits at a time.
         long memoryBytes = world.drawChance(0.2) && !spec.verifiesAll()
-                ? Math.ceilDiv(spec.getShardCount(), machineCount) * shardBytes
+                ? (Math.ceilDiv(spec.getShardCount(), machineCount) + drawSpareShardCount(world, spec)) * shardBytes
                 : SimulatedCluster.AMPLE_MEMORY_BYTES;
         int rackCount = world.random.nextInt(1, 5);
         for (int machine = 0; machine < machineCount; machine++) {
@@ -111,6 +119,11 @@ public final class Simulation {
                 "cluster",
                 cluster.workers.stream().map(host -> host.machine).toList() + " memory for " + memoryBytes / shardBytes
                         + " of " + spec.getShardCount() + " shards, " + spec.scenarioJson());
+    }
+
+    /** Leaves room for some standbys only. */
+    private static int drawSpareShardCount(World world, RunSpec spec) {
+        return spec.prefersStandbys() ? world.random.nextInt(3) : 0;
     }
 
     static String describeRuns(ClusterState state) {

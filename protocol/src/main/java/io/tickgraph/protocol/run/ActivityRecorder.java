@@ -123,18 +123,24 @@ final class ActivityRecorder {
     }
 
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
-    boolean recordLayout(ClusterView view, Placement placement, WorkerPool pool, String waitReason) {
+    boolean recordLayout(
+            ClusterView view, Placement placement, WorkerPool pool, String waitReason, boolean awaitsMemory) {
         RunRecord run = proposer.getRun();
         List<Activity.ShardLayout> shards = placement.shards().stream()
                 .map(assignment -> describeShard(view, assignment))
                 .toList();
         var layout = new RunChange.SetLayout(
-                List.copyOf(pool.getNames()), shards, waitReason, computeReplicaCount(pool.countLiveMachines()));
+                List.copyOf(pool.getNames()),
+                shards,
+                waitReason,
+                computeReplicaCount(pool.countLiveMachines()),
+                awaitsMemory);
         if (layout.equals(new RunChange.SetLayout(
                 run.activity().workerNames(),
                 run.activity().shards(),
                 run.activity().waitReason(),
-                run.submission().replicaCount()))) {
+                run.submission().replicaCount(),
+                run.activity().awaitsMemory()))) {
             return false;
         }
         proposer.addChange(layout);

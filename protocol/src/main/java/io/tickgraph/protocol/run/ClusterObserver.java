@@ -90,7 +90,8 @@ final class ClusterObserver {
                         run.submission().getRequiredCopyCount(),
                         run.submission().replicaCount(),
                         run.getSpec().verifiesAll(),
-                        run.getSpec().executesTwice(),
+                        run.getSpec().awaitsStandbys(),
+                        run.getSpec().prefersStandbys(),
                         run.lifecycle().suspension()),
                 shards,
                 workers,
@@ -121,9 +122,10 @@ final class ClusterObserver {
             observedSequence = state.sequence();
             runsWithoutMemory = state.runs().stream()
                     .filter(run -> run.lifecycle()
-                            .stall()
-                            .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
-                            .isPresent())
+                                    .stall()
+                                    .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
+                                    .isPresent()
+                            || (run.lifecycle().isActive() && run.activity().awaitsMemory()))
                     .toList();
         }
         return runsWithoutMemory.stream()

@@ -5,6 +5,7 @@ import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.placement.ClusterView;
+import io.tickgraph.protocol.run.placement.EvacuationMonitor;
 import io.tickgraph.protocol.run.placement.LoadMonitor;
 import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import io.tickgraph.protocol.run.placement.Placement;
@@ -35,6 +36,7 @@ final class PlacementDriver {
     private final ActivityRecorder activity;
     private final StallMonitor stalls;
     private final StrandedPrimaries strandedPrimaries = new StrandedPrimaries();
+    private final EvacuationMonitor evacuations = new EvacuationMonitor();
     private Optional<Round> lastRound = Optional.empty();
     private long nextMaintenanceNanos;
     private long nextExhaustiveNanos;
@@ -193,7 +195,8 @@ final class PlacementDriver {
                     .map(worker -> " On " + worker.getName() + ": " + worker.getExecutorError())
                     .orElse("");
         }
-        return activity.recordLayout(view, getPlacement(), pool, waitReason);
+        return activity.recordLayout(
+                view, getPlacement(), pool, waitReason, evacuations.awaitsMemory(view, getPlacement()));
     }
 
     private boolean isAvailable(String workerName) {

@@ -24,6 +24,7 @@ import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.ReleaseGate;
 import io.tickgraph.protocol.run.tick.Routing;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.run.tick.StandbyRule;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.state.ClusterState;
@@ -53,6 +54,7 @@ public final class RunCoordinator {
     private final Jobs jobs;
     private final ReleaseGate gate;
     private final CommitRule commitRule;
+    private final StandbyRule standbyRule;
     private final CommitTracker commits;
     private final FailureDetector detector;
     private final WorkerPoller poller;
@@ -100,6 +102,7 @@ public final class RunCoordinator {
         jobs = new Jobs(scope, epoch);
         gate = new ReleaseGate(window, scope.getNanos());
         commitRule = new CommitRule(window, spec.verifiesAll(), spec.replaysAll());
+        standbyRule = new StandbyRule(window, commitRule, this::recordVerificationEvent, scope.getNanos());
         commits = new CommitTracker(scope, window);
         detector = new FailureDetector(scope, run.id(), this::requestPlan);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
@@ -239,12 +242,23 @@ public final class RunCoordinator {
             int copyCount = proposer.getRun().submission().getRequiredCopyCount();
             int tick = commitRule.findCommittableTick(
                     this::listConfirmations, copyCount, detector.getTimeoutNanos(), scope.getNanos());
-            if (tick > window.getCommitted().tick()) {
-                proposer.addChange(
-                        commits.startCommit(tick, proposer.getLiveRunCount(), tickTimes.computeNormalNanos()));
+            StandbyRule.Limit limit = spec.prefersStandbys()
+                    ? standbyRule.limitCommit(tick, this::listConfirmations, scope.getNanos())
+                    : new StandbyRule.Limit(tick, 0);
+            if (limit.lastTick() > window.getCommitted().tick()) {
+                proposer.addChange(commits.startCommit(
+                        limit.lastTick(),
+                        limit.verifiedTickCount(),
+                        proposer.getLiveRunCount(),
+                        tickTimes.computeNormalNanos()));
             }
         }
         proposer.proposeChanges();
+    }
+
+    private void recordVerificationEvent(String detail) {
+        int tick = window.getCommitted().tick() + 1;
+        proposer.addEvent(RunEvent.Type.VERIFICATION, -1, tick, tick, "", detail);
     }
 
     private BitSet getPendingShards() {
@@ -352,6 +366,10 @@ public final class RunCoordinator {
             commitRule.setRepeatedShards(repeatedShards);
             localReplayShards = spec.verifiesAll() ? new BitSet() : round.view().findShardsWithoutStandby(placement);
             localReplayShards.or(repeatedShards);
+        }
+        if (spec.prefersStandbys()) {
+            standbyRule.setAwaitedShards(
+                    round.view().findShardsWithSecondExecutor(round.plan().placement()));
         }
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);

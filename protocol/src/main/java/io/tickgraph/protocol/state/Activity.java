@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param events the most recent events, oldest first
  * @param waitReason the shard for which a released tick has waited long, or an empty string
  * @param delayMeter empty until a commit has had a {@link Pace}
+ * @param awaitsMemory whether a primary needs the memory of other runs' standbys to leave a drained or faulty worker
  */
 public record Activity(
         List<String> workerNames,
@@ -21,7 +22,8 @@ public record Activity(
         List<RunEvent> events,
         TickTimings timings,
         String waitReason,
-        Optional<DelayMeter> delayMeter) {
+        Optional<DelayMeter> delayMeter,
+        boolean awaitsMemory) {
     private static final int MAX_EVENT_COUNT = 4096;
 
     /**
@@ -34,11 +36,13 @@ public record Activity(
 
     static Activity createEmpty(int shardCount) {
         return new Activity(
-                List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO, "", Optional.empty());
+                List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO, "", Optional.empty(), false);
     }
 
-    Activity withLayout(List<String> newWorkerNames, List<ShardLayout> newShards, String newWaitReason) {
-        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings, newWaitReason, delayMeter);
+    Activity withLayout(
+            List<String> newWorkerNames, List<ShardLayout> newShards, String newWaitReason, boolean newAwaitsMemory) {
+        return new Activity(
+                newWorkerNames, newShards, recoveryCounts, events, timings, newWaitReason, delayMeter, newAwaitsMemory);
     }
 
     /** Returns the number of events, at the end of {@code events}, after which the run has not yet committed a tick. */
@@ -47,12 +51,20 @@ public record Activity(
     }
 
     Activity withEvents(List<RunEvent> newEvents) {
-        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings, waitReason, Optional.empty());
+        return new Activity(
+                workerNames, shards, recoveryCounts, newEvents, timings, waitReason, Optional.empty(), awaitsMemory);
     }
 
     Activity addTimings(TickTimings added) {
         return new Activity(
-                workerNames, shards, recoveryCounts, events, timings.addTimings(added), waitReason, delayMeter);
+                workerNames,
+                shards,
+                recoveryCounts,
+                events,
+                timings.addTimings(added),
+                waitReason,
+                delayMeter,
+                awaitsMemory);
     }
 
     /** Takes the pace of a commit, which may end an interruption. */
@@ -67,7 +79,8 @@ public record Activity(
                 delayMeter.map(meter -> meter.assignDelay(events, pace)).orElse(events),
                 timings,
                 waitReason,
-                Optional.of(new DelayMeter(pace, 0)));
+                Optional.of(new DelayMeter(pace, 0)),
+                awaitsMemory);
     }
 
     Activity addEvents(List<RunEvent> added) {
@@ -83,6 +96,7 @@ public record Activity(
                 Stream.concat(events.stream(), added.stream()).skip(excessCount).toList(),
                 timings,
                 waitReason,
-                delayMeter.map(meter -> meter.addEvents(added, MAX_EVENT_COUNT)));
+                delayMeter.map(meter -> meter.addEvents(added, MAX_EVENT_COUNT)),
+                awaitsMemory);
     }
 }

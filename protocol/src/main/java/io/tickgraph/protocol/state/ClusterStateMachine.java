@@ -183,7 +183,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             progress = new Progress(
                     parent.progress().history().truncateAfter(tick),
                     archive.findSnapshot(tick).map(Archive.Snapshot::frontier),
-                    List.of());
+                    List.of(),
+                    state.isBeforeVersionFour() ? 0 : Math.min(tick, parent.getVerifiedTick()) + 1);
         }
         int replicaCount = WorkerRegistry.computeReplicaCount(state, submit.machineCount());
         var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())
@@ -244,7 +245,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             return run;
         }
         return run.withLifecycle(run.lifecycle().withPhase(RunState.RUNNING))
-                .withActivity(run.activity().withLayout(admit.workerNames(), List.of(), ""));
+                .withActivity(run.activity().withLayout(admit.workerNames(), List.of(), "", false));
     }
 
     private static RunRecord setSuspension(ClusterState state, RunRecord run, Command.SetSuspension command) {
@@ -258,7 +259,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             discards.add(new Progress.Discard(
                     run.getCommittedTick(), state.isBeforeVersionFour() ? -1 : Progress.Discard.PREEMPTION_TICK));
         }
-        return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
+        return run.withProgress(progress.withDiscards(discards))
                 .withLifecycle(run.lifecycle().withSuspension(command.suspension()))
                 .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()))
                 .withActivity(run.activity().addEvents(List.of(command.event())));

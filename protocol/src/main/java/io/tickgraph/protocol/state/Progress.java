@@ -8,9 +8,12 @@ import java.util.Optional;
  *
  * @param frontier absent before tick 0, after retirement, and in a fork whose snapshot is not yet recomputed
  * @param discards the uncommitted tails that were discarded; their count is the run's generation
+ * @param verifiedTickCount the number of ticks from tick 0 on that were executed twice, as far as a fork has inherited
+ *     them or commits have reported them; see {@link RunRecord#getVerifiedTick}
  */
-public record Progress(TickHistory history, Optional<Frontier> frontier, List<Discard> discards) {
-    static final Progress NONE = new Progress(TickHistory.EMPTY, Optional.empty(), List.of());
+public record Progress(
+        TickHistory history, Optional<Frontier> frontier, List<Discard> discards, int verifiedTickCount) {
+    static final Progress NONE = new Progress(TickHistory.EMPTY, Optional.empty(), List.of(), 0);
 
     /**
      * Log records of the ended generation are valid only up to {@code committedTick}.
@@ -33,6 +36,23 @@ public record Progress(TickHistory history, Optional<Frontier> frontier, List<Di
     }
 
     Progress withFrontier(Optional<Frontier> newFrontier) {
-        return new Progress(history, newFrontier, discards);
+        return new Progress(history, newFrontier, discards, verifiedTickCount);
+    }
+
+    Progress withHistory(TickHistory newHistory) {
+        return new Progress(newHistory, frontier, discards, verifiedTickCount);
+    }
+
+    Progress withDiscards(List<Discard> newDiscards) {
+        return new Progress(history, frontier, newDiscards, verifiedTickCount);
+    }
+
+    Progress appendCommit(RunChange.Commit commit) {
+        boolean isFullyVerified = verifiedTickCount == history.getLastTick() + 1;
+        return new Progress(
+                history.appendTicks(commit.ticks()),
+                Optional.of(commit.frontier()),
+                discards,
+                verifiedTickCount + (isFullyVerified ? commit.verifiedTickCount() : 0));
     }
 }

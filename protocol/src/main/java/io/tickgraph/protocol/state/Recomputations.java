@@ -44,7 +44,8 @@ final class Recomputations {
                         .history()
                         .truncateAfter(base.map(Archive.Snapshot::getTick).orElse(-1)),
                 base.map(Archive.Snapshot::frontier),
-                List.of());
+                List.of(),
+                0);
         // A snapshot carries the output rows that the target has not sealed yet.
         int sealedTick =
                 isForOutputs ? purpose.firstOutputTick() - 1 : target.archive().sealedTick();

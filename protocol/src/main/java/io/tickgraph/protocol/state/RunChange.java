@@ -11,10 +11,17 @@ public sealed interface RunChange {
      * Commits {@code ticks}, if they start at the committed tick plus one and the run accepts commits.
      *
      * @param pace at the last of {@code ticks}; empty in the entries of releases 0.1.0 and 0.2.0
+     * @param verifiedTickCount how many of the first {@code ticks} two machines have executed; 0 unless the run {@linkplain
+     *     RunSpec#prefersStandbys prefers standbys}
      */
     @StoredTag(0x4a39ddc3)
-    record Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace)
+    record Commit(
+            List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace, int verifiedTickCount)
             implements RunChange {
+        public Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace) {
+            this(ticks, frontier, timings, pace, 0);
+        }
+
         public Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings) {
             this(ticks, frontier, timings, Optional.empty());
         }
@@ -24,10 +31,21 @@ public sealed interface RunChange {
      * Records the current placement.
      *
      * @param replicaCount the run's replica count is raised to this value; 0 before format version 4
+     * @param awaitsMemory see {@link Activity}
      */
     @StoredTag(0xab3af64a)
-    record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason, int replicaCount)
+    record SetLayout(
+            List<String> workerNames,
+            List<Activity.ShardLayout> shards,
+            String waitReason,
+            int replicaCount,
+            boolean awaitsMemory)
             implements RunChange {
+        public SetLayout(
+                List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason, int replicaCount) {
+            this(workerNames, shards, waitReason, replicaCount, false);
+        }
+
         public SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason) {
             this(workerNames, shards, waitReason, 0);
         }

@@ -29,9 +29,9 @@ public record RunEvent(
     /** The run reached {@code recoveryTick} {@code millis} late. All events of one interruption have the same delay. */
     public record Delay(long millis, int recoveryTick) {}
 
-    /** A migration is prepared while the run continues. */
+    /** A migration is prepared while the run continues, and a verification event accompanies a commit. */
     public boolean mayDelayRun() {
-        return type != Type.MIGRATION;
+        return type != Type.MIGRATION && type != Type.VERIFICATION;
     }
 
     RunEvent withDelay(Optional<Delay> value) {
@@ -67,6 +67,9 @@ public record RunEvent(
         REASSIGNMENT,
         /** An exception or an exceeded limit, as opposed to two executions whose results differ. */
         @StoredTag(5)
-        ERROR
+        ERROR,
+        /** Commits have begun or ceased to include ticks that were executed only once. */
+        @StoredTag(6)
+        VERIFICATION
     }
 }

@@ -112,6 +112,16 @@ public record RunRecord(
         return Math.min(getCommittedTick(), lifecycle.firstSuspectTick().orElse(Integer.MAX_VALUE) - 1);
     }
 
+    /** Returns the last trusted tick through which every tick was executed twice, or -1. */
+    public int getVerifiedTick() {
+        RunSpec spec = getSpec();
+        int lastTick = getLastTrustedTick();
+        int recordedTick = Math.min(lastTick, progress.verifiedTickCount() - 1);
+        return spec.executesTwice() && recordedTick >= spec.getForkTick()
+                ? lastTick
+                : Math.max(recordedTick, spec.findVerifiedTick(lastTick));
+    }
+
     /** Returns the id of the run, this one or an ancestor, that executed {@code tick}. */
     public long getExecutingRunId(int tick) {
         return getSpec().listLineage().stream()
@@ -198,7 +208,7 @@ public record RunRecord(
     }
 
     RunRecord withHistory(TickHistory value) {
-        return withProgress(new Progress(value, progress.frontier(), progress.discards()));
+        return withProgress(progress.withHistory(value));
     }
 
     RunRecord withChangeSequence(long value) {

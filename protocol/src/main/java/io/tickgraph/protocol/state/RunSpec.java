@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  * @param replaysAll whether a second JVM reproduces every tick before it is committed, and one difference fails the run
  * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
  *     the runs of releases 0.1.0 and 0.2.0
+ * @param prefersStandbys whether a commit waits for the standby of each shard that has one in spare memory
  */
 public record RunSpec(
         String graphId,
@@ -36,7 +37,8 @@ public record RunSpec(
         Optional<Origin> origin,
         long tickLogBytes,
         boolean replaysAll,
-        byte[] resultSchema) {
+        byte[] resultSchema,
+        boolean prefersStandbys) {
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
@@ -87,8 +89,44 @@ public record RunSpec(
                 new byte[0]);
     }
 
+    public RunSpec(
+            String graphId,
+            String scenarioJson,
+            Optional<BlobRef> modelJar,
+            byte[] globalPlan,
+            int finalTick,
+            List<Integer> snapshotTicks,
+            boolean verifiesAll,
+            long[] stateBytes,
+            long[] memoryBytes,
+            Optional<Origin> origin,
+            long tickLogBytes,
+            boolean replaysAll,
+            byte[] resultSchema) {
+        this(
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                finalTick,
+                snapshotTicks,
+                verifiesAll,
+                stateBytes,
+                memoryBytes,
+                origin,
+                tickLogBytes,
+                replaysAll,
+                resultSchema,
+                false);
+    }
+
     /** The keys of a scenario that the protocol interprets. */
-    public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll, boolean replaysAll) {}
+    public record Schedule(
+            int finalTick,
+            List<Integer> snapshotTicks,
+            boolean verifiesAll,
+            boolean replaysAll,
+            boolean prefersStandbys) {}
 
     public static RunSpec create(
             GraphRecord graph,
@@ -116,16 +154,22 @@ public record RunSpec(
                 Optional.empty(),
                 0,
                 schedule.replaysAll(),
-                new byte[0]);
+                new byte[0],
+                schedule.prefersStandbys());
     }
 
     public int getShardCount() {
         return stateBytes.length;
     }
 
-    /** Returns whether a commit waits for a second execution of its ticks. */
+    /** Returns whether every commit waits for a second execution of its ticks. */
     public boolean executesTwice() {
         return verifiesAll || replaysAll;
+    }
+
+    /** Returns whether every shard gets a standby where one fits, and commits wait for it. */
+    public boolean awaitsStandbys() {
+        return executesTwice() || prefersStandbys;
     }
 
     /** Returns whether one JVM executes each tick of shard 0 twice in every placement, which reveals static state. */
@@ -133,7 +177,7 @@ public record RunSpec(
         return replaysAll && getShardCount() < MIN_REORDERED_SHARD_COUNT;
     }
 
-    /** Returns the last tick up to the committed {@code lastTick} through which every tick was executed twice, or -1. */
+    /** Returns the last tick up to {@code lastTick} through which the lineage {@link #executesTwice}, or -1. */
     public int findVerifiedTick(int lastTick) {
         int sharedTick = Math.min(lastTick, getForkTick());
         int inheritedTick =
@@ -263,7 +307,8 @@ public record RunSpec(
                 newOrigin,
                 logBytes,
                 replaysAll,
-                encodedSchema);
+                encodedSchema,
+                prefersStandbys);
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */

@@ -45,7 +45,8 @@ final class RunUpdates {
         return switch (change) {
             case RunChange.Commit commit -> applyCommit(run, commit);
             case RunChange.SetLayout layout ->
-                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards(), layout.waitReason()));
+                run.withActivity(run.activity()
+                        .withLayout(layout.workerNames(), layout.shards(), layout.waitReason(), layout.awaitsMemory()));
             case RunChange.AddEvents added -> run.withActivity(run.activity().addEvents(added.events()));
             case RunChange.SetStall stall -> run.withLifecycle(run.lifecycle().withStall(stall.stall()));
             case RunChange.AddSnapshot added ->
@@ -79,10 +80,7 @@ final class RunUpdates {
         }
         Progress progress = run.progress();
         Activity activity = run.activity().addTimings(commit.timings());
-        return run.withProgress(new Progress(
-                        progress.history().appendTicks(commit.ticks()),
-                        Optional.of(commit.frontier()),
-                        progress.discards()))
+        return run.withProgress(progress.appendCommit(commit))
                 .withActivity(commit.pace().map(activity::recordPace).orElse(activity));
     }
 
@@ -147,7 +145,7 @@ final class RunUpdates {
         Progress progress = run.progress();
         var discards = new ArrayList<>(progress.discards());
         discards.add(discard);
-        return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
+        return run.withProgress(progress.withDiscards(discards))
                 .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()));
     }
 

@@ -372,7 +372,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private List<ShardRunner> listAwaitedReplays() {
         Stream<ShardRunner> standbys = session.getPlacement().memberShards.stream()
                 .filter(shard ->
-                        run.spec().executesTwice() && session.getPlacement().isStandby(shard))
+                        run.spec().awaitsStandbys() && session.getPlacement().isStandby(shard))
                 .map(this::getRunner);
         return Stream.concat(standbys, localReplays.streamRunners()).toList();
     }

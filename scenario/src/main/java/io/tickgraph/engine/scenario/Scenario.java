@@ -28,6 +28,9 @@ public final class Scenario {
     /** The first format version in which the default for a jar is {@code verify = "replay"}. */
     private static final int FIRST_REPLAY_VERSION = 3;
 
+    /** The first format version in which the default for a built-in model is {@code verify = "standby"}. */
+    private static final int FIRST_STANDBY_VERSION = 4;
+
     private static final String INLINED_PATHS_KEY = "inlined_keys";
     private static final String STORED_LOCATION = "scenario";
     private static final Path WORKING_DIRECTORY = Path.of("");
@@ -139,8 +142,9 @@ public final class Scenario {
 
     /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
     public Scenario asNewRun() {
-        // Releases 0.1.0 and 0.2.0 stored their default, "sampled", which therefore does not declare a jar as trusted.
-        boolean hasOldDefault = history.version() < FIRST_REPLAY_VERSION && !verifiesAll();
+        // Earlier format versions stored their default, "sampled", which therefore is not a choice of the user.
+        boolean hasOldDefault =
+                history.version() < (hasModelJar() ? FIRST_REPLAY_VERSION : FIRST_STANDBY_VERSION) && !verifiesAll();
         return new Scenario(
                 hasOldDefault ? root.withoutEntry("verify") : root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
     }
@@ -198,6 +202,11 @@ public final class Scenario {
     /** Returns whether every shard executes on two machines before each commit. */
     public boolean verifiesAll() {
         return verifyMode.equals("all");
+    }
+
+    /** Returns whether a shard executes on two machines before each commit if a standby fits into spare memory. */
+    public boolean prefersStandbys() {
+        return verifyMode.equals("standby");
     }
 
     /** Returns whether a second JVM must reproduce every tick of the model jar, and a single difference fails the run. */
@@ -288,11 +297,16 @@ public final class Scenario {
 
     private static String readVerifyMode(Parameter verify, boolean hasModelJar) {
         if (!verify.isPresent()) {
-            return hasModelJar ? "replay" : "sampled";
+            return hasModelJar ? "replay" : "standby";
         }
-        String mode = readChoice(verify, List.of("sampled", "replay", "all"));
+        String mode = readChoice(verify, List.of("sampled", "standby", "replay", "all"));
         if (mode.equals("replay") && !hasModelJar) {
-            throw verify.createError("'replay' applies to a model jar. For a built-in model, use 'sampled' or 'all'.");
+            throw verify.createError(
+                    "'replay' applies to a model jar. For a built-in model, use 'standby', 'sampled' or 'all'.");
+        }
+        if (mode.equals("standby") && hasModelJar) {
+            throw verify.createError(
+                    "'standby' applies to a built-in model. For a model jar, use 'replay', 'sampled' or 'all'.");
         }
         return mode;
     }

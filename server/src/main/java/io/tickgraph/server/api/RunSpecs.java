@@ -37,7 +37,11 @@ public final class RunSpecs {
     public static RunSpec createSpec(Engine engine, GraphRecord graph, Scenario scenario, byte[] modelJar) {
         ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
         var schedule = new RunSpec.Schedule(
-                scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll(), scenario.replaysAll());
+                scenario.getFinalTick(),
+                scenario.getSnapshotTicks(),
+                scenario.verifiesAll(),
+                scenario.replaysAll(),
+                scenario.prefersStandbys());
         GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)

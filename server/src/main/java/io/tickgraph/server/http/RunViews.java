@@ -114,7 +114,7 @@ final class RunViews {
                 run.lifecycle().getState(),
                 reason,
                 run.getCommittedTick(),
-                spec.findVerifiedTick(run.getLastTrustedTick()),
+                run.getVerifiedTick(),
                 spec.finalTick(),
                 run.ownership().coordinator().map(NodeIdentity::name).orElse(""),
                 submission.requestId(),

@@ -33,16 +33,19 @@ public record ClusterView(
      *
      * @param copyCount the replicas that a commit needs
      * @param replicaCount the replicas that the machines of the cluster can hold, reachable or not
+     * @param executesTwice whether every shard gets a standby where one fits
+     * @param prefersStandbys whether a shard without a standby commits after one execution
      */
     public record Requirements(
             int copyCount,
             int replicaCount,
             boolean verifiesAll,
             boolean executesTwice,
+            boolean prefersStandbys,
             Lifecycle.Suspension suspension) {
         public Requirements(
                 int copyCount, boolean verifiesAll, boolean executesTwice, Lifecycle.Suspension suspension) {
-            this(copyCount, Submission.FULL_REPLICA_COUNT, verifiesAll, executesTwice, suspension);
+            this(copyCount, Submission.FULL_REPLICA_COUNT, verifiesAll, executesTwice, false, suspension);
         }
     }
 
@@ -148,6 +151,22 @@ public record ClusterView(
                             && !worker.getReplica(assignment.shard()).lacksMemory()
                             && !worker.machine().equals(primaryMachine));
             result.set(assignment.shard(), !hasStandby);
+        }
+        return result;
+    }
+
+    /** Returns the shards with an executor on a second machine, whose worker is available or is expected back. */
+    public BitSet findShardsWithSecondExecutor(Placement placement) {
+        var result = new BitSet();
+        for (ShardAssignment assignment : placement.shards()) {
+            long machineCount = assignment.members().stream()
+                    .filter(member -> member.role().hasExecutor()
+                            && member.role() != ReplicaRole.AUDITOR
+                            && !isAbsentFor(member, getRepairDelayNanos(assignment.shard())))
+                    .map(member -> getWorker(member).machine())
+                    .distinct()
+                    .count();
+            result.set(assignment.shard(), machineCount >= 2);
         }
         return result;
     }

@@ -12,6 +12,9 @@ final class FollowerRule {
     /** If more workers are suspect at once, the likely cause is the coordinator or its network. */
     private static final int MAX_SUSPECT_COUNT = 2;
 
+    /** Commits wait for a standby, so it leaves a worker whose execution time exceeds the median by this factor. */
+    private static final double MAX_STANDBY_SLOWNESS = 3;
+
     private final ClusterView view;
     private final Occupancy occupancy;
     private final WorkerScore score;
@@ -39,9 +42,12 @@ final class FollowerRule {
         Optional<WorkerState> follower = Optional.empty();
         if (needsStandby || needsCandidate) {
             // The run waits for the replays of primaries, with which restoring a standby would compete.
-            boolean mayStart = successor.isEmpty() && (executesTwice || !view.isRebuilding(primary, shard));
+            boolean mayStart =
+                    successor.filter(member -> replacesStandby(member, primary)).isEmpty()
+                            && (executesTwice || !view.isRebuilding(primary, shard));
             follower = findRunningFollower(previous, primary)
-                    .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty());
+                    .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty())
+                    .map(worker -> mayStart ? replaceSlowStandby(previous, primary, worker) : worker);
         }
         ShardAssignment assignment = previous;
         String followerName = follower.map(WorkerState::name).orElse("");
@@ -64,6 +70,32 @@ final class FollowerRule {
             return new Outcome(assignment, hasMachine ? Stall.Resource.MEMORY : Stall.Resource.MACHINE);
         }
         return new Outcome(assignment);
+    }
+
+    /** A successor on the primary's machine verifies nothing. */
+    private boolean replacesStandby(ShardMember successor, WorkerState primary) {
+        return !view.requirements().prefersStandbys()
+                || !view.getWorker(successor).machine().equals(primary.machine());
+    }
+
+    private WorkerState replaceSlowStandby(ShardAssignment assignment, WorkerState primary, WorkerState standby) {
+        if (!view.requirements().prefersStandbys() || !isSlow(standby)) {
+            return standby;
+        }
+        int shard = assignment.shard();
+        return score.selectWorker(
+                        assignment.members().stream().map(view::getWorker),
+                        shard,
+                        ReplicaRole.STANDBY,
+                        worker -> !isSlow(worker)
+                                && canFollow(worker, primary)
+                                && view.isInSync(worker, shard)
+                                && occupancy.hasSpareMemory(worker, shard))
+                .orElse(standby);
+    }
+
+    private boolean isSlow(WorkerState worker) {
+        return view.load().getSpeed(worker.name()).slowness() > MAX_STANDBY_SLOWNESS;
     }
 
     private ReplicaRole selectRemainingRole(ShardMember member, int shard, WorkerState primary) {
@@ -117,13 +149,18 @@ final class FollowerRule {
                 worker -> occupancy.canStoreReplica(worker, shard));
     }
 
-    /** Returns whether a primary on the worker's machine is waiting for the memory of this executor. */
+    /**
+     * Returns whether a primary on the worker's machine is waiting for the memory of this executor. A preferred standby
+     * yields whenever it does not fit, since commits would otherwise wait for one that its worker refuses.
+     */
     private boolean mustYieldMemory(WorkerState worker, int shard) {
         return !occupancy.hasSpareMemory(worker, shard)
-                && view.getWorkers().stream()
-                        .filter(sibling -> sibling.machine().equals(worker.machine()))
-                        .anyMatch(sibling -> Arrays.stream(occupancy.getFutureShards(sibling))
-                                .anyMatch(other -> !sibling.getReplica(other).hasExecutor()));
+                && (view.requirements().prefersStandbys()
+                        || view.getWorkers().stream()
+                                .filter(sibling -> sibling.machine().equals(worker.machine()))
+                                .anyMatch(sibling -> Arrays.stream(occupancy.getFutureShards(sibling))
+                                        .anyMatch(other ->
+                                                !sibling.getReplica(other).hasExecutor())));
     }
 
     /** Admission reserves no memory for optional followers, so they yield to the primaries of other runs. */
@@ -131,6 +168,7 @@ final class FollowerRule {
         return worker.health().isAvailable()
                 && worker.resources().isWritable()
                 && !worker.health().hasImpairment(WorkerHealth.Impairment.EXECUTOR)
+                && !(view.requirements().prefersStandbys() && worker.health().isAvoided())
                 && (view.requirements().verifiesAll() || !worker.resources().isMemoryAwaited())
                 && !worker.machine().equals(primary.machine());
     }

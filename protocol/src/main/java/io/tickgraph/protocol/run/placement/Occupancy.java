@@ -42,6 +42,13 @@ public final class Occupancy {
         return hasMemory(worker, shard, role -> role.hasExecutor() && !role.isOptionalExecutor());
     }
 
+    /** Returns whether a primary that must leave its worker fits. Standbys that commits can do without yield to it. */
+    boolean hasMemoryForEvacuation(WorkerState worker, int shard) {
+        return view.requirements().executesTwice() && !view.requirements().verifiesAll()
+                ? hasMemoryForPrimary(worker, shard)
+                : hasSpareMemory(worker, shard);
+    }
+
     /** Returns whether the signals of one of the worker's primaries have outgrown its heap. */
     boolean exceedsHeap(WorkerState worker) {
         return getUsage(worker.name()).roles().entrySet().stream()

@@ -170,7 +170,7 @@ public final class Planner {
                                                 && !worker.name().equals(assignment.sourceName())),
                                 shard,
                                 ReplicaRole.SUCCESSOR,
-                                worker -> occupancy.hasSpareMemory(worker, shard)
+                                worker -> occupancy.hasMemoryForEvacuation(worker, shard)
                                         && occupancy.canStoreReplica(worker, shard))
                         .ifPresent(target -> occupancy.setAssignment(
                                 assignment.withRole(target.name(), ReplicaRole.SUCCESSOR, view)));

@@ -26,7 +26,8 @@ public record WorkerState(
      *
      * @param machineMemoryBytes the memory that the run's workers on the machine share
      * @param isWritable false during a storage error
-     * @param isMemoryAwaited whether another run, which was admitted to this worker, is paused for lack of memory
+     * @param isMemoryAwaited whether another run, which was admitted to this worker, is paused for lack of memory,
+     *     or lacks it for an evacuation
      */
     public record Resources(
             int coreCount,

@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
  * is passed over, and thereby leaves the in-sync set until it has caught up.
  */
 public final class CommitRule {
-    private static final int NO_TICK = Integer.MIN_VALUE;
+    static final int NO_TICK = Integer.MIN_VALUE;
 
     private final TickWindow window;
     private final boolean verifiesAll;
@@ -98,6 +98,11 @@ public final class CommitRule {
             tick = Math.max(tick, Math.min(replica.durable().tick(), replica.reproducedTick()));
         }
         return tick;
+    }
+
+    /** Returns the last tick of {@code shard} that executors on two machines have reached, or {@link #NO_TICK}. */
+    int findTwiceExecutedTick(int shard, List<Confirmation> confirmations) {
+        return findTickOnMachines(selectVerified(shard, confirmations), 2, Confirmation::getExecutedTick);
     }
 
     private List<Confirmation> selectVerified(int shard, List<Confirmation> confirmations) {

@@ -40,7 +40,7 @@ public final class CommitTracker {
     }
 
     /** Returns the commit of the ticks up to {@code lastTick}, which the caller must propose. */
-    public RunChange.Commit startCommit(int lastTick, int liveRunCount, long nanosPerTick) {
+    public RunChange.Commit startCommit(int lastTick, int verifiedTickCount, int liveRunCount, long nanosPerTick) {
         List<TickWindow.CompletedTick> ticks = window.markProposed(lastTick);
         proposalNanos = environment.getNanos();
         proposedTickCount = ticks.size();
@@ -57,7 +57,8 @@ public final class CommitTracker {
                 ticks.stream().map(TickWindow.CompletedTick::summary).toList(),
                 ticks.getLast().after(),
                 timings,
-                Optional.of(new Pace(lastTick, environment.getEpochMillis() - ageMillis, nanosPerTick)));
+                Optional.of(new Pace(lastTick, environment.getEpochMillis() - ageMillis, nanosPerTick)),
+                verifiedTickCount);
     }
 
     /** Called when no update is in flight. */

@@ -52,6 +52,15 @@ public final class ProcessAssignment {
         return placement.shardsByPrimary.getOrDefault(placement.ownAddress, new int[0]);
     }
 
+    boolean isStandby(int shard) {
+        return coordinator.getPlacement().hasRole(shard, Role.STANDBY);
+    }
+
+    long countExecutors() {
+        LocalPlacement placement = coordinator.getPlacement();
+        return placement.memberShards.stream().filter(placement::needsExecutor).count();
+    }
+
     private int selectProcessIndex(int shard) {
         LocalPlacement placement = coordinator.getPlacement();
         boolean hasStandby =

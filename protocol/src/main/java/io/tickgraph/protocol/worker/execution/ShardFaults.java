@@ -7,6 +7,7 @@ import io.tickgraph.engine.ModelException;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.message.SetupLog;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -27,6 +28,7 @@ final class ShardFaults {
     private final Topologies topologies;
     private final int shard;
     private final boolean replaysAll;
+    private final boolean prefersStandbys;
     private final Runnable delayNextLoad;
 
     /** Stops the shard for the rest of the generation. */
@@ -52,14 +54,15 @@ final class ShardFaults {
             ReplicaStore store,
             Topologies topologies,
             int shard,
-            boolean replaysAll,
+            RunSpec spec,
             Runnable delayNextLoad) {
         this.delayNextLoad = delayNextLoad;
         this.coordinator = coordinator;
         this.store = store;
         this.topologies = topologies;
         this.shard = shard;
-        this.replaysAll = replaysAll;
+        replaysAll = spec.replaysAll();
+        prefersStandbys = spec.prefersStandbys();
     }
 
     Report.@Nullable Fault findFault() {
@@ -110,6 +113,11 @@ final class ShardFaults {
     private void handleUnreproducedTick(Report.Fault newFault, String cause) {
         if (replaysAll) {
             setFault(newFault);
+            return;
+        }
+        if (prefersStandbys && newFault.tick() > coordinator.getCommittedTick()) {
+            // During another replay this standby could time out or yield its memory, and the tick would be committed.
+            setFault(newFault.tick(), cause, Report.Fault.Kind.CORRUPTION);
             return;
         }
         if (mismatch != null && mismatch.tick() == newFault.tick()) {

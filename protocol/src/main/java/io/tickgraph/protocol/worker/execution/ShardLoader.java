@@ -77,9 +77,17 @@ public final class ShardLoader {
     /** Requires {@link #hasInputs}. */
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeBytes(use) && !heap.isPinnedHeapTaken(createPinnedRequest(shard));
+        boolean fits = sizeBytes <= memory.getFreeBytes(use) && hasPinnedHeap(shard);
         memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
+    }
+
+    /** A standby that the run can do without must leave the heap for its primaries, in whichever order they load. */
+    private boolean hasPinnedHeap(int shard) {
+        PinnedHeap.Request request = createPinnedRequest(shard);
+        return run.spec().prefersStandbys() && processes.isStandby(shard)
+                ? heap.hasSparePinnedHeap(request.sizeBytes() * processes.countExecutors())
+                : !heap.isPinnedHeapTaken(request);
     }
 
     /** Releases the reserved memory, and closes the executor if its loading succeeded. */

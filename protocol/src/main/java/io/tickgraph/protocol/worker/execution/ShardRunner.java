@@ -79,8 +79,7 @@ public final class ShardRunner {
         isLocalReplay = loader.use == MemoryBudget.Use.LOCAL_REPLAY;
         replica = store.getReplica(shard);
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
-        faults = new ShardFaults(
-                coordinator, store, loader.topologies, shard, run.spec().replaysAll(), slot::delayNextLoad);
+        faults = new ShardFaults(coordinator, store, loader.topologies, shard, run.spec(), slot::delayNextLoad);
         captureThrottle = new CaptureThrottle(environment, loader, slot, faults, shard, this::startNextTask);
         primaryTasks =
                 new PrimaryTasks(environment, store, loader, ticks, verifications, graphVerifier, slot, faults, shard);
@@ -259,7 +258,7 @@ public final class ShardRunner {
         boolean isOverdue = !run.spec().isHeavy(shard)
                 && environment.getNanos() - loadStartNanos
                         > environment.getSettings().worker().maxBackgroundReplayNanos();
-        return isPrimary() || run.spec().executesTwice() || isOverdue
+        return isPrimary() || run.spec().awaitsStandbys() || isOverdue
                 ? Environment.Lane.COMPUTE
                 : Environment.Lane.BACKGROUND_COMPUTE;
     }

@@ -73,6 +73,11 @@ public final class PinnedHeap {
                 && neededBytes <= limitBytes;
     }
 
+    /** Returns whether executors of {@code runBytes} in total fit beside those of the other runs. */
+    synchronized boolean hasSpareBytes(long runId, long runBytes) {
+        return totalBytes - bytesByRun.getOrDefault(runId, 0L) + runBytes <= limitBytes;
+    }
+
     private long computeNeededBytes(long runId, Request request) {
         return Math.max(request.runBytes(), bytesByRun.getOrDefault(runId, 0L) + request.sizeBytes());
     }

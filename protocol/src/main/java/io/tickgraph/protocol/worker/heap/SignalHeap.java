@@ -109,6 +109,11 @@ public final class SignalHeap {
         return budget.getPinnedHeap().isTakenByOtherRuns(runId, request);
     }
 
+    /** See {@link PinnedHeap#hasSpareBytes}. */
+    public boolean hasSparePinnedHeap(long runBytes) {
+        return budget.getPinnedHeap().hasSpareBytes(runId, runBytes);
+    }
+
     /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */
     public long getSendQueueLimitBytes() {
         return Math.clamp(shareBytes / 2, MIN_SEND_QUEUE_BYTES, MAX_SEND_QUEUE_BYTES);

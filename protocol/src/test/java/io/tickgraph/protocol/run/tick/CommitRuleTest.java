@@ -92,7 +92,7 @@ class CommitRuleTest {
     @Test
     void requiresProposedTickUntilItsOutcomeIsKnown() {
         var commits = new CommitTracker(new FakeServices(), window);
-        commits.startCommit(5, 1, 0);
+        commits.startCommit(5, 0, 1, 0);
         assertEquals(
                 List.of(4, 5),
                 List.of(window.getCommitted().tick(), window.getRequired().tick()));
@@ -112,7 +112,7 @@ class CommitRuleTest {
             full.addTick(createTick(tick, tick, counters));
         }
         RunChange commit = new CommitTracker(new FakeServices(), full)
-                .startCommit(full.getCompleted().tick(), 1, 0);
+                .startCommit(full.getCompleted().tick(), 0, 1, 0);
 
         int sizeBytes = new ClusterStateMachine().encodeCommand(new Command.UpdateRun(1, 1, 1, List.of(commit))).length;
         assertTrue(sizeBytes < 8 << 20, "sizeBytes=" + sizeBytes);
