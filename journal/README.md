@@ -35,6 +35,7 @@ describes the current product.
 - [Random values in a fork with another seed](fork-seeds.md)
 - [One reader for the users' tables](input-tables.md)
 - [The second execution of a jar](jar-replay.md)
+- [Standbys by default](default-standbys.md)
 - [A jar that follows the rules and is still not deterministic](model-determinism.md)
 - [A model that exits or fills the heap](model-isolation.md)
 - [Several model classes in one JVM](model-specialization.md)

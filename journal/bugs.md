@@ -130,7 +130,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Two jars executed in turn, and the second "waited for CPU"](bug-k15-jars-wait-for-cpu.md)
 - [Recoveries without a fault, and false states](bug-k17-needless-recoveries.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)
-- [A miscalculation is committed under the default `verify` (open)](bug-k3-miscalculation-is-committed.md)
+- [A miscalculation was committed under the default `verify`](bug-k3-miscalculation-is-committed.md)
 - [A cancelled run loses its unsealed rows after two failed recoveries (open)](bug-k8-cancelled-run-loses-unsealed-rows.md)
 - [A lost history was not restored for the forks of a deleted run, or if 0.1.0 wrote it](bug-k8-deleted-parents-history.md)
 - [Some lost data is never recomputed (open)](bug-k8-lost-data-is-not-recomputed.md)

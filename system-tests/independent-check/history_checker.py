@@ -117,8 +117,10 @@ class HistoryChecker:
                 self._check_condition("an irreproducible jar fails, and names the tick", names_tick, evidence)
         else:
             self._check_condition("no other run fails", state != "FAILED", evidence)
-        verified_tick = tick if run["name"] in TWICE_EXECUTED_RUN_NAMES else -1
-        self._check_condition("verified_tick follows `verify`", run["verified_tick"] == verified_tick, evidence)
+        # The other runs have `verify = "standby"`, which commits without a standby that does not fit.
+        min_verified_tick = tick if run["name"] in TWICE_EXECUTED_RUN_NAMES else -1
+        is_in_range = min_verified_tick <= run["verified_tick"] <= tick
+        self._check_condition("verified_tick follows `verify`", is_in_range, evidence)
         first_run_id = self.run_ids.setdefault(run["request_id"], run_id)
         self._check_condition("one run per request id", first_run_id == run_id, evidence)
         if state == "PAUSED":

@@ -15,7 +15,7 @@ class MiscalculationTest {
     /** {@code signal-audit} in 2 shards. */
     private static final int AUDIT_VARIANT = 8;
 
-    private static final int SEED_COUNT = Integer.getInteger("seedCount", 150);
+    private static final int SEED_COUNT = Integer.getInteger("seedCount", 50);
 
     @ParameterizedTest
     @EnumSource

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.api.InvalidInputException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyModeTest {
     private static final Scenario JAR = Scenario.parseToml("ticks = 1\nmodel.jar_sha256 = '00'");
@@ -31,6 +33,44 @@ class VerifyModeTest {
         assertTrue(stored.asNewRun().asForkOf(stored, 0).replaysAll());
         Scenario trustedFork = stored.asNewRun().withOverrides(List.of("verify=sampled"));
         assertFalse(Scenario.parseJson(trustedFork.toJson()).asNewRun().replaysAll());
+    }
+
+    @Test
+    void prefersStandbysForBuiltInModelUnlessAnotherModeIsChosen() {
+        assertTrue(Scenario.parseJson(BUILT_IN.toJson()).prefersStandbys());
+        assertFalse(JAR.prefersStandbys());
+        for (String mode : List.of("sampled", "all")) {
+            String json = BUILT_IN.withOverrides(List.of("verify=" + mode)).toJson();
+            assertFalse(Scenario.parseJson(json).asNewRun().prefersStandbys());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void prefersStandbysOnlyInForksOfStoredRun(int formatVersion) {
+        Scenario stored = parseAsStored(BUILT_IN, "sampled", formatVersion);
+
+        assertFalse(stored.prefersStandbys());
+        assertTrue(stored.asNewRun().asForkOf(stored, 0).prefersStandbys());
+        assertEquals(stored.formatInputs(), BUILT_IN.formatInputs());
+        assertTrue(parseAsStored(BUILT_IN, "all", formatVersion).asNewRun().verifiesAll());
+    }
+
+    @Test
+    void keepsTrustInJarOfThirdFormatVersion() {
+        assertFalse(parseAsStored(JAR, "sampled", 3).asNewRun().replaysAll());
+    }
+
+    private static Scenario parseAsStored(Scenario scenario, String mode, int formatVersion) {
+        return Scenario.parseJson(scenario.withOverrides(List.of("verify=" + mode))
+                .toJson()
+                .replaceFirst("\"format_version\":\\d+", "\"format_version\":" + formatVersion));
+    }
+
+    @Test
+    void refusesStandbyModeForJar() {
+        var error = assertThrows(InvalidInputException.class, () -> JAR.withOverrides(List.of("verify=standby")));
+        assertTrue(String.valueOf(error.getMessage()).contains("applies to a built-in model"));
     }
 
     @Test

@@ -26,6 +26,29 @@ class VerifiedTickTest {
         assertEquals(expectedTick, fork.findVerifiedTick(lastTick));
     }
 
+    /** The parent commits ticks 0 to 7, of which the first 5 are verified, and then the verified ticks 8 and 9. */
+    @ParameterizedTest
+    @CsvSource({"3, 3", "4, 4", "5, 4", "9, 4"})
+    void endsBeforeFirstCommittedTickWithoutSecondExecution(int forkTick, int expectedTick) {
+        var fixture = new StateFixture();
+        long parentId = fixture.startNewRun();
+        fixture.updateRun(parentId, createCommit(0, 2, 3));
+        fixture.updateRun(parentId, new RunChange.DiscardTicks("test"));
+        assertEquals(2, fixture.getRun(parentId).getVerifiedTick());
+        fixture.updateRun(parentId, createCommit(3, 7, 2));
+        fixture.updateRun(parentId, createCommit(8, 9, 2));
+        long forkId = fixture.submitRun(Optional.of(new Command.ForkPoint(parentId, forkTick)));
+
+        assertEquals(4, fixture.getRun(parentId).getVerifiedTick());
+        assertEquals(expectedTick, fixture.getRun(forkId).getVerifiedTick());
+    }
+
+    private static RunChange createCommit(int firstTick, int lastTick, int verifiedTickCount) {
+        var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, lastTick);
+        return new RunChange.Commit(
+                commit.ticks(), commit.frontier(), commit.timings(), Optional.empty(), verifiedTickCount);
+    }
+
     private static RunSpec createSpec(boolean replaysAll) {
         long[] sizes = {1};
         return new RunSpec(
