@@ -211,9 +211,8 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         for (int tick = previous.getVerifiedTick() + 1; tick <= run.getVerifiedTick(); tick++) {
             for (int shard = 0; shard < run.getSpec().getShardCount(); shard++) {
                 String position = "tick " + tick + " of shard " + shard;
-                // No program has executed a tick in which the shard slept.
                 world.checkInvariant(
-                        engine.countPrograms(shard, tick) != 1,
+                        !workload.isExecuted(shard, tick) || engine.countPrograms(shard, tick) >= 2,
                         () -> "verified_tick covers " + position + ", which was executed once");
             }
         }
