@@ -40,7 +40,6 @@ class MiscalculationTest {
     void keepsThePromisesUnderRandomFaults() {
         SeedSweep sweep = SeedSweep.runSeeds(0, SEED_COUNT, seed -> Simulation.runSeedWithStandbys(seed, false));
 
-        System.out.println("PATHS " + sweep.seedCounts());
         assertEquals(Map.of(), sweep.failures());
         assertTrue(sweep.seedCounts().containsKey("event: VERIFICATION"));
     }
@@ -50,7 +49,6 @@ class MiscalculationTest {
         SeedSweep sweep =
                 SeedSweep.runSeeds(SEED_COUNT, SEED_COUNT, seed -> Simulation.runSeedWithStandbys(seed, true));
 
-        System.out.println("PATHS " + sweep.seedCounts());
         assertEquals(Map.of(), sweep.failures());
     }
 }
