@@ -44,9 +44,9 @@ public final class Occupancy {
 
     /** Returns whether a primary that must leave its worker fits. Standbys that commits can do without yield to it. */
     boolean hasMemoryForEvacuation(WorkerState worker, int shard) {
-        return view.requirements().executesTwice() && !view.requirements().verifiesAll()
-                ? hasMemoryForPrimary(worker, shard)
-                : hasSpareMemory(worker, shard);
+        boolean hasOptionalStandbys =
+                view.requirements().executesTwice() && !view.requirements().verifiesAll();
+        return hasOptionalStandbys ? hasMemoryForPrimary(worker, shard) : hasSpareMemory(worker, shard);
     }
 
     /** Returns whether the signals of one of the worker's primaries have outgrown its heap. */

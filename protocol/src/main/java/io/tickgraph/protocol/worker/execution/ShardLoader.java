@@ -85,7 +85,8 @@ public final class ShardLoader {
     /** A standby that the run can do without must leave the heap for its primaries, in whichever order they load. */
     private boolean hasPinnedHeap(int shard) {
         PinnedHeap.Request request = createPinnedRequest(shard);
-        return run.spec().prefersStandbys() && processes.isStandby(shard)
+        boolean isOptional = run.spec().prefersStandbys() && processes.isStandby(shard);
+        return isOptional
                 ? heap.hasSparePinnedHeap(request.sizeBytes() * processes.countExecutors())
                 : !heap.isPinnedHeapTaken(request);
     }
