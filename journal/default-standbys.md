@@ -68,5 +68,8 @@ AMD EPYC cores, alternating:
 
 The medians differ by a factor of 1.59, as for `"all"`. Every tick was verified. Heavy shards and real machines were not measured.
 
+In the simulation, 750 seeds with random faults passed, and 750 more of which 731 reached an injected miscalculation. None failed a run or entered
+`verified_tick`. In 94 it was committed after an event had announced a missing standby; the seeds include single machines and scarce memory.
+
 On real processes, a Java agent flipped one bit of a sum in `signal-audit` three times, and a worker was killed afterwards. With the default, each flip was a
 `corruption` event, `verified_tick` reached 3,000, and the run matched the reference engine. With `"sampled"` the run completed, and differed from tick 806 on.
