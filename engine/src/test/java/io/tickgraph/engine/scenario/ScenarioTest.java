@@ -47,7 +47,7 @@ class ScenarioTest {
     void jsonIsCanonicalAndRoundTrips() {
         var minimal = Scenario.parseToml("ticks = 5\nmodel = { stride = 2, name = 'signal-audit' }");
         var explicit = Scenario.parseToml(
-                "verify = 'sampled'\r\nticks = 5 # c\r\nseed = 0\r\n[model]\r\nname = 'signal-audit'\r\nstride = 0x2");
+                "verify = 'standby'\r\nticks = 5 # c\r\nseed = 0\r\n[model]\r\nname = 'signal-audit'\r\nstride = 0x2");
         assertEquals(minimal.toJson(), explicit.toJson());
         String json = Scenario.parseToml(EPIDEMIC).toJson();
         assertTrue(json.contains("\"ids\":[9223372036854775807]"), json);
