@@ -5,7 +5,7 @@ was a bug. Where both described correct behaviour, the inexact one was corrected
 
 | | The two statements | Resolution |
 |---|---|---|
-| 1, 13 | Every committed tick is right; a miscalculation can be committed | Open: [the default of built-in models](bug-k3-miscalculation-is-committed.md). A jar's second execution finds it too |
+| 1, 13 | Every committed tick is right; a miscalculation can be committed | [Standbys](default-standbys.md) now execute each tick before its commit by default, and `verified_tick` says how far they did |
 | 2 | The committed tick never goes backward; two old disks can undo it | Fixed wherever a process has seen the commits. [The rest](bug-known-k1-two-outdated-coordinators.md) cannot be told from a tolerated fault |
 | 3 | No committed tick disappears; suspect ticks are withheld | A tick that is known to be irreproducible cannot keep P1, which comes first. It stays stored, and every client reports it |
 | 4 | A commit needs two machines; one machine commits alone | Both pages name the cluster of one machine. A [restart](bug-restart-commits-on-one-machine.md) no longer counts as one |
@@ -25,4 +25,4 @@ was a bug. Where both described correct behaviour, the inexact one was corrected
 | 19 | A pre-empted run is queued; a paused one is not | The page on the queue says both in one place |
 | 20 | `cluster start` launches processes in any state; some exit | It launches them. It refuses only what would lose data, or another user's cluster |
 | 21 | Python outlasts any outage; `wait` only a later one | They differ: `wait` reports a wrong address. Python's page says so |
-| 22 | This is an upgrade from 0.2.0; it is still called 0.2.0 | Open until the version is raised |
+| 22 | This is an upgrade from 0.2.0; it is still called 0.2.0 | The version is 0.3.0 |

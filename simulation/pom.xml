@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tickgraph</groupId>
     <artifactId>tickgraph-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tickgraph-simulation</artifactId>
 

@@ -16,7 +16,7 @@
     <dependency>
       <groupId>io.tickgraph</groupId>
       <artifactId>tickgraph-api</artifactId>
-      <version>0.2.0</version>
+      <version>0.3.0</version>
       <scope>provided</scope>
     </dependency>
   </dependencies>
