@@ -17,6 +17,11 @@ public interface ShardProgram {
         return 0;
     }
 
+    /** Returns the part of {@link #estimateExecutorHeapBytes} that is for arrays with an element per shard of the graph. */
+    default long estimateShardArrayBytes() {
+        return 0;
+    }
+
     /** Creates an executor on the content of the shard's graph file, which must stay mapped until it is closed. */
     ShardExecutor createExecutor(int shard, MemorySegment shardFile);
 

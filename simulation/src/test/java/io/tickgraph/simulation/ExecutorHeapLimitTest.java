@@ -1,35 +1,105 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.Stall;
 import java.util.Optional;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs of six shards on three workers, whose executors take most of the heap that a worker has for them. */
 class ExecutorHeapLimitTest {
     private static final int SIX_SHARD_VARIANT = 12;
+    private static final Workload SAMPLED = Workload.getVariant(SIX_SHARD_VARIANT);
+    private static final Workload DEFAULT_MODE = Workload.getDefaultModeVariant(SIX_SHARD_VARIANT);
+    private static final Workload VERIFIES_ALL = Workload.getVariant(19);
     private static final long EXECUTOR_LIMIT_BYTES = SimulatedCluster.AMPLE_MEMORY_BYTES / 2;
-    private static final String REFUSAL_TEXT = "no room for the fields";
 
-    /** Expected to fail: see journal/bug-heap-limit-run-never-resumes-after-worker-restart.md. */
     @Test
     void resumesRunAfterRestartOfAWorkerWhoseShardsFitNowhereElse() {
-        expectFailure(AssertionError.class, REFUSAL_TEXT, () -> assertResumesAfterRestart(37));
+        assertResumesAfterRestart(SAMPLED, 37);
+        assertResumesAfterRestart(DEFAULT_MODE, 37);
+        assertResumesAfterRestart(VERIFIES_ALL, 21);
     }
 
-    /** Expected to fail: see journal/bug-heap-refusal-on-several-workers-hangs-run.md. */
     @Test
     void suspendsPausedRunWhoseExecutorsTakeTheHeapOfSeveralWorkers() {
-        expectFailure(AssertionError.class, REFUSAL_TEXT, () -> assertSecondRunCommits(29));
+        try (ScriptedRun script = startRun(SAMPLED, 29)) {
+            script.runUntilTick(5);
+            script.pauseRun();
+
+            assertCommitsTick(script, submitRun(script, Priority.HIGH), 2);
+        }
     }
 
-    private static void assertResumesAfterRestart(int executorPercent) {
-        try (ScriptedRun script = startRun(executorPercent)) {
+    /** A worker holds its two primaries and no standby, one standby, or both. */
+    @ParameterizedTest
+    @ValueSource(ints = {49, 33, 24})
+    void completesRunWhoseStandbysFitOnlyInPart(int executorPercent) {
+        try (ScriptedRun script = startRun(DEFAULT_MODE, executorPercent)) {
+            script.finishRuns();
+
+            assertEquals(DEFAULT_MODE.spec.finalTick(), script.getRun(1).getCommittedTick());
+        }
+    }
+
+    /** The executors of the first run take 80% of the limit, and the primaries of the second need 40%. */
+    @Test
+    void startsRunBesideStandbysThatFillTheHeap() {
+        try (ScriptedRun script = startRun(DEFAULT_MODE, 20)) {
+            script.runUntilTick(5);
+            script.pauseRun();
+            assertTrue(script.getRun(1).getVerifiedTick() >= 0);
+            long runId = submitRun(script, Priority.LOW);
+
+            script.runUntil("the second run", () -> {
+                assertFalse(script.getRun(1).lifecycle().isSuspended());
+                return script.getRun(runId).getCommittedTick() >= 50;
+            });
+        }
+    }
+
+    /** The heaps hold one, one and four executors. */
+    @Test
+    void dividesShardsByTheSizeOfTheHeaps() {
+        try (ScriptedRun script = startRun(SAMPLED, 24)) {
+            for (Host worker : script.cluster.workers.subList(0, 2)) {
+                worker.kill();
+                worker.heapBytes /= 4;
+                worker.start();
+            }
+
+            assertCommitsTick(script, 1, 50);
+        }
+    }
+
+    /** Two workers hold four of the six executors, whatever the other run does. */
+    @Test
+    void preemptsNothingForRunThatIdleHeapsCannotHold() {
+        try (ScriptedRun script = startRun(SAMPLED, 37)) {
+            script.runUntilTick(5);
+            script.cluster.workers.getLast().kill();
+            long runId = submitRun(script, Priority.LOW);
+
+            script.world.queue.runUntil(() -> script.getRun(runId).lifecycle().isSuspended(), 40 * SECOND_NANOS);
+
+            assertFalse(script.getRun(runId).lifecycle().isSuspended());
+            Stall stall = script.getRun(1).lifecycle().stall().orElseThrow();
+            assertEquals(Stall.Resource.HEAP, stall.resource());
+            assertTrue(stall.reason().contains("hold 4 of the run's 6 executors"), stall.reason());
+        }
+    }
+
+    private static void assertResumesAfterRestart(Workload workload, int executorPercent) {
+        try (ScriptedRun script = startRun(workload, executorPercent)) {
+            script.runUntilTick(5);
             Host worker = script.cluster.workers.getLast();
             worker.kill();
             script.runFor(15 * SECOND_NANOS);
@@ -39,24 +109,19 @@ class ExecutorHeapLimitTest {
         }
     }
 
-    private static void assertSecondRunCommits(int executorPercent) {
-        try (ScriptedRun script = startRun(executorPercent)) {
-            script.pauseRun();
-            long runId = script.cluster.commitLog.getState().nextRunId();
-            script.cluster.commitLog.applyDirectly(
-                    new Command.SubmitRun("urgent", 0, script.cluster.workload.spec, 3, Optional.empty()));
-            script.cluster.commitLog.applyDirectly(new Command.SetPriority(runId, Priority.HIGH));
-
-            assertCommitsTick(script, runId, 2);
-        }
+    /** Each executor takes {@code executorPercent} of a worker's limit. */
+    private static ScriptedRun startRun(Workload workload, int executorPercent) {
+        var script = new ScriptedRun(1, workload, 3, SimulatedCluster.AMPLE_MEMORY_BYTES);
+        script.cluster.engine.executorHeapBytes = EXECUTOR_LIMIT_BYTES / 100 * executorPercent;
+        return script;
     }
 
-    /** Each executor takes {@code executorPercent} of a worker's limit. */
-    private static ScriptedRun startRun(int executorPercent) {
-        var script = new ScriptedRun(1, SIX_SHARD_VARIANT, 3);
-        script.cluster.engine.executorHeapBytes = EXECUTOR_LIMIT_BYTES / 100 * executorPercent;
-        script.runUntilTick(5);
-        return script;
+    private static long submitRun(ScriptedRun script, Priority priority) {
+        long runId = script.cluster.commitLog.getState().nextRunId();
+        script.cluster.commitLog.applyDirectly(
+                new Command.SubmitRun("second", 0, script.cluster.workload.spec, 3, Optional.empty()));
+        script.cluster.commitLog.applyDirectly(new Command.SetPriority(runId, priority));
+        return runId;
     }
 
     /** The failure's message has every executor error that a worker reported meanwhile. */

@@ -29,6 +29,9 @@ record ModelProgram(
     /** A column with its name, checksums and cache entries. */
     private static final long HEAP_BYTES_PER_FIELD = 512;
 
+    /** Three indexes of the topology, the offsets of two outboxes and the three arrays of an inbox. */
+    private static final long HEAP_BYTES_PER_PEER_SHARD = 8 * Integer.BYTES;
+
     /** The active sets, and the undo log of early updates at its limit. */
     private static final double UPDATE_BYTES_PER_VERTEX = 5;
 
@@ -92,7 +95,15 @@ record ModelProgram(
 
     @Override
     public long estimateExecutorHeapBytes() {
-        return HEAP_BYTES_PER_FIELD * model.fields().size();
+        return HEAP_BYTES_PER_FIELD * model.fields().size() + estimateShardArrayBytes();
+    }
+
+    @Override
+    public long estimateShardArrayBytes() {
+        long senderBytes = model.signalTypes().stream()
+                .mapToLong(type -> (type.perEdge() ? 2L : 1L) * Integer.BYTES)
+                .sum();
+        return (HEAP_BYTES_PER_PEER_SHARD + senderBytes) * manifest.shardCount();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -15,18 +14,14 @@ class ExecutorHeapTest {
     @TempDir
     Path directory;
 
-    /** Expected to fail: see journal/bug-many-shards-exhaust-heap.md. Each outbox alone has an offset for every shard. */
+    /** Each outbox alone has an offset for every shard. */
     @Test
     void estimatesArraysWithAnElementPerShard() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 4 * SHARD_COUNT, SHARD_COUNT)) {
             long estimatedBytes = graph.createProgram(defineModel(graph.graph(), _ -> vertex -> vertex.stayActive()))
                     .estimateExecutorHeapBytes();
 
-            expectFailure(
-                    AssertionError.class,
-                    "estimatedBytes",
-                    () -> assertTrue(
-                            estimatedBytes >= SHARD_COUNT * Integer.BYTES, "estimatedBytes=" + estimatedBytes));
+            assertTrue(estimatedBytes >= SHARD_COUNT * Integer.BYTES, "estimatedBytes=" + estimatedBytes);
         }
     }
 }

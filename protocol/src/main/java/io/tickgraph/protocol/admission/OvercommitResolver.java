@@ -109,6 +109,7 @@ public final class OvercommitResolver {
         return activeRuns.reversed().stream()
                 .filter(run -> run.id() != stalled.id() && timers.history.mayBenefit(stalled, run))
                 .filter(run -> isStalled(run, Stall.Resource.MEMORY)
+                        || isStalled(run, Stall.Resource.HEAP)
                         // Its remaining executors are idle, and may have the memory that its own recovery lacks.
                         || (isStalled(run, Stall.Resource.REPLICA) && hasRecovery(run))
                         || (!run.lifecycle().phase().isTerminal()

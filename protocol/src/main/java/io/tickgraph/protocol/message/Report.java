@@ -82,7 +82,8 @@ public sealed interface Report extends Message {
             List<String> unreachableAddresses,
             Optional<Fault> fault,
             long logHeadroomBytes,
-            String executorError)
+            String executorError,
+            ExecutorLimits executorLimits)
             implements Report {}
 
     /**

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run;
 
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.health.FailureDetector;
@@ -21,6 +22,7 @@ import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -113,7 +115,14 @@ final class ClusterObserver {
                 capacity.freeDiskBytes(),
                 poller.containsWorker(workerName)
                         && !poller.getWorker(workerName).hasStorageError(),
-                isMemoryAwaited(workerName, runId));
+                isMemoryAwaited(workerName, runId),
+                getExecutorLimits(workerName));
+    }
+
+    private ExecutorLimits getExecutorLimits(String workerName) {
+        Optional<Report.Status> status =
+                poller.containsWorker(workerName) ? poller.getWorker(workerName).getStatus() : Optional.empty();
+        return status.map(Report.Status::executorLimits).orElse(ExecutorLimits.UNLIMITED);
     }
 
     private boolean isMemoryAwaited(String workerName, long runId) {

@@ -6,6 +6,7 @@ import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.placement.ClusterView;
 import io.tickgraph.protocol.run.placement.EvacuationMonitor;
+import io.tickgraph.protocol.run.placement.HeapShortage;
 import io.tickgraph.protocol.run.placement.LoadMonitor;
 import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import io.tickgraph.protocol.run.placement.Placement;
@@ -156,7 +157,10 @@ final class PlacementDriver {
         if (view.isRestarting(plan.placement())) {
             detector.renewLoadingTimeout();
         }
-        stalls.recordShortages(plan.shortages(), strandedPrimaries.findStall(), view.load()::getHeapBytes);
+        stalls.recordShortages(
+                plan.shortages(),
+                strandedPrimaries.findStall(),
+                () -> HeapShortage.describeShortage(view).orElse(""));
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
 
         if (activity.recordPromotions(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -83,7 +84,7 @@ final class StallMonitor {
     void recordAbsentHolders(List<Integer> shards) {
         if (!shards.isEmpty() && !proposer.getRun().lifecycle().isSuspended() && hasStallDelayElapsed()) {
             reportStall(Optional.of(
-                    new Stall(Stall.Resource.MACHINE, describeShortage(Stall.Resource.MACHINE, shards, _ -> 0))));
+                    new Stall(Stall.Resource.MACHINE, describeShortage(Stall.Resource.MACHINE, shards, () -> ""))));
         }
     }
 
@@ -91,11 +92,10 @@ final class StallMonitor {
      * Records the shards that lack each resource now.
      *
      * @param storageStall applies if no shard does
+     * @param heapLimit describes a shortage of {@link Stall.Resource#HEAP}
      */
     void recordShortages(
-            Map<Stall.Resource, List<Integer>> planned,
-            Optional<Stall> storageStall,
-            ToLongFunction<Integer> heapBytesOfShard) {
+            Map<Stall.Resource, List<Integer>> planned, Optional<Stall> storageStall, Supplier<String> heapLimit) {
         hasStorageStall = storageStall.isPresent();
         var shortages = new TreeMap<>(planned);
         if (isCommitLogFull()) {
@@ -107,7 +107,7 @@ final class StallMonitor {
             reportStall(storageStall);
         } else if (hasStallDelayElapsed()) {
             String reason = shortages.entrySet().stream()
-                    .map(entry -> describeShortage(entry.getKey(), entry.getValue(), heapBytesOfShard))
+                    .map(entry -> describeShortage(entry.getKey(), entry.getValue(), heapLimit))
                     .collect(Collectors.joining(" "));
             reportStall(Optional.of(new Stall(shortages.keySet().iterator().next(), reason)));
         }
@@ -177,8 +177,7 @@ final class StallMonitor {
         proposer.addChange(new RunChange.SetStall(stall));
     }
 
-    private String describeShortage(
-            Stall.Resource resource, List<Integer> shards, ToLongFunction<Integer> heapBytesOfShard) {
+    private String describeShortage(Stall.Resource resource, List<Integer> shards, Supplier<String> heapLimit) {
         String names = (shards.size() == 1 ? "shard " : "shards ")
                 + shards.stream().limit(MAX_NAMED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "))
                 + (shards.size() > MAX_NAMED_SHARDS ? " and " + (shards.size() - MAX_NAMED_SHARDS) + " more" : "");
@@ -195,10 +194,8 @@ final class StallMonitor {
             case MEMORY ->
                 "No worker has the memory to execute " + names + " ("
                         + formatSize(shards, shard -> spec.memoryBytes()[shard])
-                        + (shards.stream().mapToLong(heapBytesOfShard).sum() == 0
-                                ? ""
-                                : ", and " + formatSize(shards, heapBytesOfShard) + " of heap for signals")
-                        + "). Add a worker or end another run.";
+                        + "), or the heap for their executors and signals. Add a worker or end another run.";
+            case HEAP -> "No worker has the memory to execute " + names + ". " + heapLimit.get();
             case DISK ->
                 "Too few workers have a working disk with space for a replica of " + names + " ("
                         + formatSize(

@@ -17,6 +17,9 @@ public record Stall(Resource resource, String reason) {
         @StoredTag(0xa4c0deb8)
         MACHINE,
         @StoredTag(0x79c19e0b)
-        COMMIT_LOG
+        COMMIT_LOG,
+        /** Larger or further heaps. Unlike {@link #MEMORY}, no other run can free this. */
+        @StoredTag(0x4e1d73b5)
+        HEAP
     }
 }

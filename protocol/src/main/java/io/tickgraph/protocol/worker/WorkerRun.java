@@ -261,7 +261,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                         .or(() -> faults.stream()
                                 .min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick))),
                 computeLogHeadroomBytes(),
-                getExecutorError()));
+                getExecutorError(),
+                loader.computeExecutorLimits()));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
         localReplays.advanceReplays();
         checkpointWriter.advanceCheckpoints();

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.Frontier;
@@ -86,6 +87,7 @@ public final class TestReports {
                 unreachableAddresses,
                 Optional.empty(),
                 Long.MAX_VALUE,
-                "");
+                "",
+                ExecutorLimits.UNLIMITED);
     }
 }

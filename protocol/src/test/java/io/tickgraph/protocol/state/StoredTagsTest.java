@@ -64,6 +64,7 @@ class StoredTagsTest {
         assertTag(0xee51202a, Stall.Resource.DISK);
         assertTag(0xa4c0deb8, Stall.Resource.MACHINE);
         assertTag(0x79c19e0b, Stall.Resource.COMMIT_LOG);
+        assertTag(0x4e1d73b5, Stall.Resource.HEAP);
         assertTag(0x8024f248, Submission.Goal.SNAPSHOT);
         assertTag(0xe3f7d70a, Submission.Goal.RECOVERY);
         assertTag(0x5b0df828, Submission.Goal.OUTPUTS);

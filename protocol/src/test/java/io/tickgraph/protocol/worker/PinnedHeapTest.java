@@ -1,47 +1,70 @@
 package io.tickgraph.protocol.worker;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import org.junit.jupiter.api.Test;
 
 class PinnedHeapTest {
     private static final long LIMIT_BYTES = 100 << 20;
 
+    private final PinnedHeap heap = new PinnedHeap(2 * LIMIT_BYTES);
+
     @Test
     void refusesOnlyTheRunThatHasFilledTheHeap() {
-        var heap = new PinnedHeap(2 * LIMIT_BYTES);
         PinnedHeap.Reservation large = heap.createReservation(1);
         PinnedHeap.Reservation small = heap.createReservation(2);
-        large.addBytes(new PinnedHeap.Request(LIMIT_BYTES, 0));
+        large.addBytes(createRequest(LIMIT_BYTES, 0));
 
-        assertThrows(
-                ExecutorLostException.class, () -> heap.createReservation(1).addBytes(new PinnedHeap.Request(1, 0)));
-        small.addBytes(new PinnedHeap.Request(LIMIT_BYTES / 4, 0));
-        assertThrows(OutOfMemoryError.class, () -> small.addBytes(new PinnedHeap.Request(1, 0)));
+        assertThrows(OutOfMemoryError.class, () -> heap.createReservation(1).addBytes(createRequest(1, 0)));
+        small.addBytes(createRequest(LIMIT_BYTES / 4, 0));
+        assertThrows(OutOfMemoryError.class, () -> small.addBytes(createRequest(1, 0)));
 
         large.releaseBytes();
-        small.addBytes(new PinnedHeap.Request(LIMIT_BYTES / 2, 0));
+        small.addBytes(createRequest(LIMIT_BYTES / 2, 0));
     }
 
     @Test
     void refusesFirstExecutorOfRunThatCanNeverFit() {
-        var heap = new PinnedHeap(2 * LIMIT_BYTES);
-        heap.createReservation(1).addBytes(new PinnedHeap.Request(LIMIT_BYTES, LIMIT_BYTES));
-
         assertThrows(
-                ExecutorLostException.class,
-                () -> heap.createReservation(2).addBytes(new PinnedHeap.Request(1, LIMIT_BYTES + 1)));
+                OutOfMemoryError.class, () -> heap.createReservation(2).addBytes(createRequest(1, LIMIT_BYTES + 1)));
     }
 
     @Test
     void givesNothingToRunThatFitsOnlyInPart() {
-        var heap = new PinnedHeap(2 * LIMIT_BYTES);
-        heap.createReservation(1).addBytes(new PinnedHeap.Request(LIMIT_BYTES / 2, LIMIT_BYTES / 2));
+        heap.createReservation(1).addBytes(createRequest(LIMIT_BYTES / 2, 1));
 
         assertThrows(
                 OutOfMemoryError.class,
-                () -> heap.createReservation(2).addBytes(new PinnedHeap.Request(1, LIMIT_BYTES / 2 + 1)));
+                () -> heap.createReservation(2).addBytes(createRequest(1, LIMIT_BYTES / 2 + 1)));
+    }
+
+    @Test
+    void givesStandbysOnlyFreeBytes() {
+        var size = new PinnedHeap.ExecutorSize(LIMIT_BYTES / 100, 0);
+        heap.createReservation(1).addBytes(createRequest(LIMIT_BYTES / 10 * 9, 1));
+
+        assertEquals(new ExecutorLimits(100, 25, 10), heap.computeLimits(2, size));
+        assertThrows(
+                OutOfMemoryError.class,
+                () -> heap.createReservation(2).addBytes(new PinnedHeap.Request(size, 11, true)));
+    }
+
+    @Test
+    void givesArraysAFurtherQuarterOfTheHeapWhileOtherRunsAreSmall() {
+        var size = new PinnedHeap.ExecutorSize(LIMIT_BYTES / 100, LIMIT_BYTES / 100);
+        assertEquals(new ExecutorLimits(150, 150, 100), heap.computeLimits(2, size));
+
+        heap.createReservation(1).addBytes(createRequest(LIMIT_BYTES / 100, 1));
+        assertEquals(new ExecutorLimits(150, 148, 99), heap.computeLimits(2, size));
+
+        heap.createReservation(3).addBytes(createRequest(LIMIT_BYTES / 100 * 59, 1));
+        assertEquals(new ExecutorLimits(150, 40, 40), heap.computeLimits(2, size));
+    }
+
+    private static PinnedHeap.Request createRequest(long fieldBytes, long executorCount) {
+        return new PinnedHeap.Request(new PinnedHeap.ExecutorSize(fieldBytes, 0), executorCount, false);
     }
 }

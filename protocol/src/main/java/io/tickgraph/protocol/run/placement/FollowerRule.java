@@ -150,12 +150,13 @@ final class FollowerRule {
     }
 
     /**
-     * Returns whether a primary on the worker's machine is waiting for the memory of this executor. A preferred standby
-     * yields whenever it does not fit, since commits would otherwise wait for one that its worker refuses.
+     * Returns whether a primary on the worker's machine is waiting for the memory of this executor. A preferred standby, and
+     * any beyond the heap's limit, yields whenever it does not fit, since commits would wait for one that its worker refuses.
      */
     private boolean mustYieldMemory(WorkerState worker, int shard) {
         return !occupancy.hasSpareMemory(worker, shard)
                 && (view.requirements().prefersStandbys()
+                        || !occupancy.hasSpareExecutorHeap(worker, shard)
                         || view.getWorkers().stream()
                                 .filter(sibling -> sibling.machine().equals(worker.machine()))
                                 .anyMatch(sibling -> Arrays.stream(occupancy.getFutureShards(sibling))

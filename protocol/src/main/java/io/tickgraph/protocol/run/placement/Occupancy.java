@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.placement;
 
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,12 +35,35 @@ public final class Occupancy {
 
     /** Returns whether an executor of {@code shard} fits beside all the executors that are planned. */
     public boolean hasSpareMemory(WorkerState worker, int shard) {
-        return hasMemory(worker, shard, ReplicaRole::hasExecutor);
+        return hasMemory(worker, shard, ReplicaRole::hasExecutor) && hasSpareExecutorHeap(worker, shard);
+    }
+
+    /** Like {@link #hasSpareMemory}, for the worker's {@link ExecutorLimits} alone. */
+    boolean hasSpareExecutorHeap(WorkerState worker, int shard) {
+        ExecutorLimits limits = worker.resources().executorLimits();
+        int maxCount = view.requirements().prefersStandbys() ? limits.optionalCount() : limits.requiredCount();
+        return hasExecutorHeap(worker, shard, ReplicaRole::hasExecutor, maxCount);
     }
 
     /** Returns whether an executor of {@code shard} fits if the optional executors yield. */
     boolean hasMemoryForPrimary(WorkerState worker, int shard) {
-        return hasMemory(worker, shard, role -> role.hasExecutor() && !role.isOptionalExecutor());
+        Predicate<ReplicaRole> isCounted = role -> role.hasExecutor() && !role.isOptionalExecutor();
+        return hasExecutorHeap(
+                        worker,
+                        shard,
+                        isCounted,
+                        worker.resources().executorLimits().requiredCount())
+                && hasMemory(worker, shard, isCounted);
+    }
+
+    /** Returns whether {@code worker} has no executor of {@code shard}, and no heap for one beside its other primaries. */
+    boolean lacksHeapForPrimary(WorkerState worker, int shard) {
+        return !worker.getReplica(shard).hasExecutor()
+                && !hasExecutorHeap(
+                        worker,
+                        shard,
+                        role -> role == ReplicaRole.PRIMARY,
+                        worker.resources().executorLimits().requiredCount());
     }
 
     /** Returns whether a primary that must leave its worker fits. Standbys that commits can do without yield to it. */
@@ -49,10 +73,11 @@ public final class Occupancy {
         return hasOptionalStandbys ? hasMemoryForPrimary(worker, shard) : hasSpareMemory(worker, shard);
     }
 
-    /** Returns whether the signals of one of the worker's primaries have outgrown its heap. */
+    /** Returns whether the heap lacks room for the signals or the executor of one of the worker's primaries. */
     boolean exceedsHeap(WorkerState worker) {
         return getUsage(worker.name()).roles().entrySet().stream()
-                .anyMatch(entry -> entry.getValue() == ReplicaRole.PRIMARY && !fitsHeap(worker, entry.getKey()));
+                .anyMatch(entry -> entry.getValue() == ReplicaRole.PRIMARY
+                        && (!fitsHeap(worker, entry.getKey()) || lacksHeapForPrimary(worker, entry.getKey())));
     }
 
     boolean fitsHeap(WorkerState worker, int shard) {
@@ -141,6 +166,10 @@ public final class Occupancy {
         return neededBytes + sumBytes(worker, shard, isCounted, memoryBytes) <= resources.memoryBytes()
                 && neededBytes + machineBytes <= resources.machineMemoryBytes()
                 && fitsHeap(worker, shard);
+    }
+
+    private boolean hasExecutorHeap(WorkerState worker, int shard, Predicate<ReplicaRole> isCounted, int maxCount) {
+        return maxCount >= shards.size() || sumBytes(worker, shard, isCounted, _ -> 1) < maxCount;
     }
 
     private long sumBytes(

@@ -151,6 +151,10 @@ public final class Planner {
                             .planMigrations()
                             .forEach(occupancy::setAssignment));
         }
+        if (shortages.containsValue(Stall.Resource.MEMORY)
+                && HeapShortage.describeShortage(view).isPresent()) {
+            shortages.replaceAll((_, resource) -> resource == Stall.Resource.MEMORY ? Stall.Resource.HEAP : resource);
+        }
         var shardsByResource = new EnumMap<Stall.Resource, List<Integer>>(Stall.Resource.class);
         shortages.forEach((shard, resource) -> shardsByResource
                 .computeIfAbsent(resource, _ -> new ArrayList<>())

@@ -136,7 +136,8 @@ final class PrimaryRule {
 
     private boolean lacksMemory(WorkerState worker, int shard) {
         return (worker.getReplica(shard).lacksMemory() && worker.health().hasImpairment(WorkerHealth.Impairment.MEMORY))
-                || !occupancy.fitsHeap(worker, shard);
+                || !occupancy.fitsHeap(worker, shard)
+                || occupancy.lacksHeapForPrimary(worker, shard);
     }
 
     /** Returns whether {@code primary} lacks a graph file or model jar that no reachable process has. */

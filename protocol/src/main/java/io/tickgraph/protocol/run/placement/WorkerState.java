@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.placement;
 
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import java.util.Map;
 
@@ -36,7 +37,8 @@ public record WorkerState(
             long heapBytes,
             long freeDiskBytes,
             boolean isWritable,
-            boolean isMemoryAwaited) {
+            boolean isMemoryAwaited,
+            ExecutorLimits executorLimits) {
         public Resources(
                 int coreCount,
                 long memoryBytes,
@@ -44,7 +46,15 @@ public record WorkerState(
                 long heapBytes,
                 long freeDiskBytes,
                 boolean isWritable) {
-            this(coreCount, memoryBytes, machineMemoryBytes, heapBytes, freeDiskBytes, isWritable, false);
+            this(
+                    coreCount,
+                    memoryBytes,
+                    machineMemoryBytes,
+                    heapBytes,
+                    freeDiskBytes,
+                    isWritable,
+                    false,
+                    ExecutorLimits.UNLIMITED);
         }
     }
 

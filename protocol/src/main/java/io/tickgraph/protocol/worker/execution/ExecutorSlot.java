@@ -2,7 +2,6 @@ package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.util.Objects;
@@ -26,11 +25,6 @@ final class ExecutorSlot {
 
     private long nextLoadNanos;
     private boolean isThrottled;
-
-    /** Whether the slot was out of memory when its shard stopped needing an executor. */
-    private boolean wasRefused;
-
-    private PinnedHeap.Request lastRequest = new PinnedHeap.Request(0, 0);
 
     private @Nullable PendingTask<?> pendingTask;
 
@@ -86,12 +80,8 @@ final class ExecutorSlot {
         return state == State.IDLE;
     }
 
-    /**
-     * A refusal for the heap is reported for as long as it would recur. The coordinator does not know that heap, so it would
-     * otherwise resume the run for each attempt, and the scheduler would never see a lasting stall.
-     */
     boolean lacksMemory() {
-        return state == State.OUT_OF_MEMORY || (wasRefused && loader.heap.isPinnedHeapTaken(lastRequest));
+        return state == State.OUT_OF_MEMORY;
     }
 
     boolean canLoad() {
@@ -113,8 +103,6 @@ final class ExecutorSlot {
             long checkpointBytes,
             Consumer<LoadedShard> onSuccess,
             Consumer<Throwable> onFailure) {
-        wasRefused = false;
-        lastRequest = loader.createPinnedRequest(shard);
         state = loader.tryReserveMemory(shard) ? State.LOADING : State.OUT_OF_MEMORY;
         if (state == State.LOADING) {
             submitAllocatingTask(
@@ -162,7 +150,6 @@ final class ExecutorSlot {
 
     void discardExecutor() {
         if (state == State.OUT_OF_MEMORY) {
-            wasRefused = true;
             state = State.UNLOADED;
         } else if (findLoaded() != null) {
             state = State.RELEASING;

@@ -4,6 +4,7 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
+import io.tickgraph.protocol.worker.heap.PinnedHeap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,16 @@ public final class ProcessAssignment {
             return loaded.isEmpty() ? null : loaded.getFirst();
         }
         return loaded.get(use == MemoryBudget.Use.MEMBER ? getProcessIndex(shard) : 1 - getProcessIndex(shard));
+    }
+
+    /** Returns 0 bytes until the model is loaded. */
+    PinnedHeap.ExecutorSize estimateExecutorSize() {
+        List<ShardProgram> loaded = programs.get();
+        return loaded.isEmpty()
+                ? new PinnedHeap.ExecutorSize(0, 0)
+                : new PinnedHeap.ExecutorSize(
+                        loaded.getFirst().estimateExecutorHeapBytes(),
+                        loaded.getFirst().estimateShardArrayBytes());
     }
 
     /** Returns 0 or 1. Only {@link #swapProcesses} changes it. */

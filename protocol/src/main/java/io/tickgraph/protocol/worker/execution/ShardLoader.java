@@ -4,6 +4,7 @@ import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.PinnedHeap;
@@ -67,28 +68,25 @@ public final class ShardLoader {
         return 2 * Math.max(0, checkpointBytes - run.spec().stateBytes()[shard]);
     }
 
-    /** Requires {@link #hasInputs}. */
-    PinnedHeap.Request createPinnedRequest(int shard) {
-        long sizeBytes =
-                Objects.requireNonNull(processes.findProgram(shard, use)).estimateExecutorHeapBytes();
-        return new PinnedHeap.Request(sizeBytes, sizeBytes * processes.getPrimaryShards().length);
+    public ExecutorLimits computeExecutorLimits() {
+        return heap.computeExecutorLimits(processes.estimateExecutorSize());
     }
 
     /** Requires {@link #hasInputs}. */
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeBytes(use) && hasPinnedHeap(shard);
+        boolean fits = sizeBytes <= memory.getFreeBytes(use) && heap.canGrantPinnedHeap(createPinnedRequest(shard));
         memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
     }
 
     /** A standby that the run can do without must leave the heap for its primaries, in whichever order they load. */
-    private boolean hasPinnedHeap(int shard) {
-        PinnedHeap.Request request = createPinnedRequest(shard);
+    private PinnedHeap.Request createPinnedRequest(int shard) {
         boolean isOptional = run.spec().prefersStandbys() && processes.isStandby(shard);
-        return isOptional
-                ? heap.hasSparePinnedHeap(request.sizeBytes() * processes.countExecutors())
-                : !heap.isPinnedHeapTaken(request);
+        return new PinnedHeap.Request(
+                processes.estimateExecutorSize(),
+                isOptional ? processes.countExecutors() : processes.getPrimaryShards().length,
+                isOptional);
     }
 
     /** Releases the reserved memory, and closes the executor if its loading succeeded. */

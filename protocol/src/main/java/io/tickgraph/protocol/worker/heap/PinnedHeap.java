@@ -1,12 +1,12 @@
 package io.tickgraph.protocol.worker.heap;
 
-import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits what executors keep on a worker's heap and cannot spill: their own objects. The
- * runs share half of the heap. Beyond that, only a run with at most half an equal part gets more. Thread-safe.
+ * Limits what executors keep on a worker's heap and cannot spill: their own objects. The runs share half of the heap. Beyond
+ * that, a run gets up to half an equal part, and a further quarter for arrays while the other runs are small. Thread-safe.
  */
 public final class PinnedHeap {
     private static final long MIN_LIMIT_BYTES = 16 << 20;
@@ -15,8 +15,16 @@ public final class PinnedHeap {
     private final Map<Long, Long> bytesByRun = new HashMap<>();
     private long totalBytes;
 
-    /** The size of one executor, and {@code runBytes} for all primaries of its run on this worker. */
-    public record Request(long sizeBytes, long runBytes) {}
+    /** The heap of one executor. {@code arrayBytes} of it are arrays with an element per shard, and the rest is for fields. */
+    public record ExecutorSize(long totalBytes, long arrayBytes) {}
+
+    /**
+     * The request for one executor.
+     *
+     * @param executorCount the executors of the run on this worker that must fit together, since a part of them is useless
+     * @param isOptional whether the run can commit without the executor
+     */
+    public record Request(ExecutorSize size, long executorCount, boolean isOptional) {}
 
     /** The bytes of one executor. */
     public final class Reservation {
@@ -27,21 +35,13 @@ public final class PinnedHeap {
             this.runId = runId;
         }
 
-        /**
-         * Throws a local {@link ExecutorLostException} if the run alone exceeds the limit. If other runs have the bytes, throws
-         * {@link OutOfMemoryError}: the scheduler resolves a stall for memory by suspending one of the runs that wait for each other.
-         */
+        /** Throws {@link OutOfMemoryError} unless {@link #canGrant} holds. */
         public void addBytes(Request request) {
             synchronized (PinnedHeap.this) {
-                if (computeNeededBytes(runId, request) > limitBytes) {
-                    throw new ExecutorLostException(
-                            "The heap has no room for the fields of the run's shards: executors may take "
-                                    + (limitBytes >> 20) + " MiB on this worker. Add workers, or raise their heap.",
-                            ExecutorLostException.Kind.LOCAL);
-                } else if (isTakenByOtherRuns(runId, request)) {
-                    throw new OutOfMemoryError("The executors of other runs leave no heap for another shard");
+                if (!canGrant(runId, request)) {
+                    throw new OutOfMemoryError("The heap has no room for another executor: " + request);
                 }
-                changeSize(request.sizeBytes());
+                changeSize(request.size().totalBytes());
             }
         }
 
@@ -63,26 +63,46 @@ public final class PinnedHeap {
         limitBytes = Math.max(MIN_LIMIT_BYTES, heapBytes / 2);
     }
 
-    /** Returns whether all of the run's executors do not fit, but would without the other runs. A part of them is useless. */
-    synchronized boolean isTakenByOtherRuns(long runId, Request request) {
-        int runCount = bytesByRun.size() + (bytesByRun.containsKey(runId) ? 0 : 1);
-        long neededBytes = computeNeededBytes(runId, request);
-        return request.sizeBytes() > 0
-                && totalBytes - bytesByRun.getOrDefault(runId, 0L) + neededBytes > limitBytes
-                && neededBytes > limitBytes / runCount / 2
-                && neededBytes <= limitBytes;
-    }
-
-    /** Returns whether executors of {@code runBytes} in total fit beside those of the other runs. */
-    synchronized boolean hasSpareBytes(long runId, long runBytes) {
-        return totalBytes - bytesByRun.getOrDefault(runId, 0L) + runBytes <= limitBytes;
-    }
-
-    private long computeNeededBytes(long runId, Request request) {
-        return Math.max(request.runBytes(), bytesByRun.getOrDefault(runId, 0L) + request.sizeBytes());
-    }
-
     public Reservation createReservation(long runId) {
         return new Reservation(runId);
+    }
+
+    /** Returns how many executors of {@code size} the run may have, including those that it has. */
+    public synchronized ExecutorLimits computeLimits(long runId, ExecutorSize size) {
+        if (size.totalBytes() == 0) {
+            return ExecutorLimits.UNLIMITED;
+        }
+        long runBytes = bytesByRun.getOrDefault(runId, 0L);
+        long otherBytes = totalBytes - runBytes;
+        int runCount = bytesByRun.size() + (runBytes > 0 ? 0 : 1);
+        long guaranteedBytes = Math.max(runBytes, limitBytes / runCount / 2);
+        return new ExecutorLimits(
+                countExecutorsBeside(0, size),
+                Math.max(countExecutorsBeside(otherBytes, size), countUnits(guaranteedBytes, size.totalBytes())),
+                countUnits(limitBytes - otherBytes, size.totalBytes()));
+    }
+
+    synchronized boolean canGrant(long runId, Request request) {
+        ExecutorLimits limits = computeLimits(runId, request.size());
+        long reservedCount =
+                bytesByRun.getOrDefault(runId, 0L) / Math.max(1, request.size().totalBytes());
+        return Math.max(request.executorCount(), reservedCount + 1)
+                <= (request.isOptional() ? limits.optionalCount() : limits.requiredCount());
+    }
+
+    /**
+     * A run of thousands of shards needs the further quarter to execute on one worker. That quarter shrinks by
+     * {@code otherBytes}, so two runs of equal size get no more than {@code limitBytes} together.
+     */
+    private int countExecutorsBeside(long otherBytes, ExecutorSize size) {
+        long freeBytes = limitBytes - otherBytes;
+        long extraBytes = Math.max(0, limitBytes / 2 - otherBytes);
+        return Math.min(
+                countUnits(freeBytes + extraBytes, size.totalBytes()),
+                countUnits(freeBytes, Math.max(1, size.totalBytes() - size.arrayBytes())));
+    }
+
+    private static int countUnits(long sizeBytes, long unitBytes) {
+        return Math.clamp(sizeBytes / unitBytes, 0, Integer.MAX_VALUE);
     }
 }

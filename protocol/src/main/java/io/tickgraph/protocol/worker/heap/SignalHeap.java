@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker.heap;
 
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import java.util.ArrayList;
@@ -104,14 +105,13 @@ public final class SignalHeap {
         return budget.getPinnedHeap().createReservation(runId);
     }
 
-    /** See {@link PinnedHeap#isTakenByOtherRuns}. */
-    public boolean isPinnedHeapTaken(PinnedHeap.Request request) {
-        return budget.getPinnedHeap().isTakenByOtherRuns(runId, request);
+    public boolean canGrantPinnedHeap(PinnedHeap.Request request) {
+        return budget.getPinnedHeap().canGrant(runId, request);
     }
 
-    /** See {@link PinnedHeap#hasSpareBytes}. */
-    public boolean hasSparePinnedHeap(long runBytes) {
-        return budget.getPinnedHeap().hasSpareBytes(runId, runBytes);
+    /** See {@link PinnedHeap#computeLimits}. */
+    public ExecutorLimits computeExecutorLimits(PinnedHeap.ExecutorSize size) {
+        return budget.getPinnedHeap().computeLimits(runId, size);
     }
 
     /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */
