@@ -52,6 +52,10 @@ public final class Simulation {
         return runSeed(seed, Workload::getDefaultModeVariant, hasMiscalculation);
     }
 
+    static Result runSeedWithStandbys(long seed, int variant) {
+        return runSeed(seed, _ -> Workload.getDefaultModeVariant(variant), false);
+    }
+
     private static Result runSeed(long seed, IntFunction<Workload> getWorkload, boolean hasMiscalculation) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {

@@ -77,8 +77,15 @@ public sealed interface Order extends Message {
      * Lets the receiver's primaries execute {@code tick}. One that has executed it repeats its report.
      *
      * @param relayVersion the placement whose workers all execute this tick and may relay its frames, or {@link #NO_RELAY}
+     * @param setupGlobals the globals of each setup round before {@code tick} that executors must repeat
      */
-    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards, int relayVersion)
+    record Release(
+            RunEpoch run,
+            int tick,
+            long[] globals,
+            List<ShardRelease> shards,
+            int relayVersion,
+            List<long[]> setupGlobals)
             implements Order {
         public static final int NO_RELAY = -1;
     }
@@ -88,9 +95,12 @@ public sealed interface Order extends Message {
      *
      * @param previousTick the last tick that the shard executed before
      * @param sources the shards that sent it a batch in the preceding tick
-     * @param setupLog see {@link SetupLog}
+     * @param setupTerms the rounds of its {@link SetupLog}
      */
-    record ShardRelease(int shard, int previousTick, BitSet sources, long[] setupLog) {}
+    record ShardRelease(int shard, int previousTick, BitSet sources, List<RoundTerm> setupTerms) {}
+
+    /** The hash of a shard's term in the round at {@code roundIndex} of {@link Release#setupGlobals}. */
+    record RoundTerm(int roundIndex, long hash) {}
 
     /**
      * Requests a {@link Report.Status}.

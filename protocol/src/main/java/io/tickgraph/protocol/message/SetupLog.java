@@ -1,19 +1,17 @@
 package io.tickgraph.protocol.message;
 
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.SetupTerm;
-import io.tickgraph.engine.ShardExecutor;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
- * The setup rounds before one tick of one shard, in a run that replays all ticks. They are part of the tick's release and
+ * The setup rounds before one tick of one shard, in a run with a second execution. They are part of the tick's release and
  * log record, so every execution of the tick repeats them. A round is the hash of the shard's term, the number of globals,
  * and the globals.
  */
 public final class SetupLog {
-    @SuppressWarnings("MutablePublicArray") // It has no elements.
-    public static final long[] EMPTY = {};
-
     private static final int HEADER_WORD_COUNT = 2;
 
     private SetupLog() {}
@@ -22,31 +20,31 @@ public final class SetupLog {
     public static final class TermMismatchException extends ModelException {
         private static final long serialVersionUID = 1L;
 
-        private TermMismatchException() {
+        public TermMismatchException() {
             super(
                     "two executions found different candidates for a sample, selection or census; its predicate or "
-                            + "classifier is not deterministic",
+                            + "classifier is not deterministic, or a processor has miscalculated",
                     null);
         }
     }
 
-    public static long[] appendRound(long[] log, long[] globals, long termHash) {
-        long[] extended = Arrays.copyOf(log, log.length + HEADER_WORD_COUNT + globals.length);
-        extended[log.length] = termHash;
-        extended[log.length + 1] = globals.length;
-        System.arraycopy(globals, 0, extended, log.length + HEADER_WORD_COUNT, globals.length);
-        return extended;
+    /** Returns the log of a shard with {@code terms}, whose indexes refer to {@code globalsByRound}. */
+    public static long[] encodeRounds(List<long[]> globalsByRound, List<Order.RoundTerm> terms) {
+        var log = LongBuffer.allocate(terms.stream()
+                .mapToInt(term -> HEADER_WORD_COUNT + globalsByRound.get(term.roundIndex()).length)
+                .sum());
+        for (Order.RoundTerm term : terms) {
+            long[] globals = globalsByRound.get(term.roundIndex());
+            log.put(term.hash()).put(globals.length).put(globals);
+        }
+        return log.array();
     }
 
-    /** Throws a {@link TermMismatchException} if {@code executor} has intact memory and computes another term. Runs in a task. */
-    public static void repeatRounds(long[] log, ShardExecutor executor) {
+    /** Passes each round's globals and the hash of its term to {@code visitor}. */
+    public static void visitRounds(long[] log, ObjLongConsumer<long[]> visitor) {
         for (int offset = 0; offset < log.length; ) {
             int endOffset = offset + HEADER_WORD_COUNT + (int) log[offset + 1];
-            long[] term = executor.computeSetup(Arrays.copyOfRange(log, offset + HEADER_WORD_COUNT, endOffset));
-            if (SetupTerm.hashTerm(term) != log[offset]) {
-                executor.verifyState();
-                throw new TermMismatchException();
-            }
+            visitor.accept(Arrays.copyOfRange(log, offset + HEADER_WORD_COUNT, endOffset), log[offset]);
             offset = endOffset;
         }
     }

@@ -47,10 +47,15 @@ final class Manifests {
                     shard,
                     before.getPosition(shard).tick(),
                     BitSet.valueOf(sourceWords[shard]),
-                    setupRounds.createLog(before.tick() + 1, shard)));
+                    setupRounds.listTerms(before.tick() + 1, shard)));
         }
         return new Order.Release(
-                epoch, before.tick() + 1, selectGlobals.apply(before.globals()), releases, relayVersion);
+                epoch,
+                before.tick() + 1,
+                selectGlobals.apply(before.globals()),
+                releases,
+                relayVersion,
+                setupRounds.listGlobals(before.tick() + 1));
     }
 
     private long[][] transposeDestinations() {

@@ -1,7 +1,7 @@
 package io.tickgraph.protocol.run.tick;
 
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.protocol.message.SetupLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,13 +28,22 @@ final class SetupRounds {
         roundsByTick.headMap(committedTick, true).clear();
     }
 
-    /** Returns the {@link SetupLog} with which {@code shard} executes {@code tick}. */
-    long[] createLog(int tick, int shard) {
-        long[] log = SetupLog.EMPTY;
-        for (Round round : roundsByTick.getOrDefault(tick, List.of())) {
-            Long termHash = round.termHashesByShard().get(shard);
-            log = termHash == null ? log : SetupLog.appendRound(log, round.shardGlobals(), termHash);
+    List<long[]> listGlobals(int tick) {
+        return roundsByTick.getOrDefault(tick, List.of()).stream()
+                .map(Round::shardGlobals)
+                .toList();
+    }
+
+    /** Returns the terms that {@code shard} must reproduce in {@code tick}. */
+    List<Order.RoundTerm> listTerms(int tick, int shard) {
+        List<Round> rounds = roundsByTick.getOrDefault(tick, List.of());
+        var terms = new ArrayList<Order.RoundTerm>();
+        for (int index = 0; index < rounds.size(); index++) {
+            Long termHash = rounds.get(index).termHashesByShard().get(shard);
+            if (termHash != null) {
+                terms.add(new Order.RoundTerm(index, termHash));
+            }
         }
-        return log;
+        return terms;
     }
 }

@@ -1,10 +1,13 @@
 package io.tickgraph.protocol.worker.exchange;
 
 import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.SetupLog;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** A tick that the coordinator has released to some of this worker's primaries. */
 final class ReleasedTick {
@@ -12,6 +15,10 @@ final class ReleasedTick {
     final long[] globals;
     final long releaseNanos;
     final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
+
+    /** The releases of two coordinators may have different setup rounds. */
+    private final Map<Integer, List<long[]>> setupGlobalsByShard = new HashMap<>();
+
     private final BitSet readyShards = new BitSet();
     final BitSet unreportedShards = new BitSet();
     final BitSet unsentShards = new BitSet();
@@ -36,8 +43,18 @@ final class ReleasedTick {
         readyShards.set(shard);
     }
 
-    long[] getSetupLog(int shard) {
-        return Objects.requireNonNull(manifests.get(shard)).setupLog();
+    void addManifest(Order.ShardRelease manifest, List<long[]> setupGlobals) {
+        manifests.put(manifest.shard(), manifest);
+        setupGlobalsByShard.put(manifest.shard(), setupGlobals);
+        unreportedShards.set(manifest.shard());
+    }
+
+    /** The result may be called in a task. */
+    Supplier<long[]> createSetupLogEncoder(int shard) {
+        List<long[]> globalsByRound = Objects.requireNonNull(setupGlobalsByShard.get(shard));
+        List<Order.RoundTerm> terms =
+                Objects.requireNonNull(manifests.get(shard)).setupTerms();
+        return () -> SetupLog.encodeRounds(globalsByRound, terms);
     }
 
     BitSet getSources(int shard) {

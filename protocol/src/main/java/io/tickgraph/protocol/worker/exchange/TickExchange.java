@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +92,7 @@ public final class TickExchange implements TickSource {
             return new ReleasedTick(release, environment.getNanos());
         });
         for (Order.ShardRelease manifest : release.shards()) {
-            released.manifests.put(manifest.shard(), manifest);
-            released.unreportedShards.set(manifest.shard());
+            released.addManifest(manifest, release.setupGlobals());
             successors.put(new Step(manifest.shard(), manifest.previousTick()), released);
         }
         finishIfExecuted(released);
@@ -171,9 +171,10 @@ public final class TickExchange implements TickSource {
         }
         Inbox inbox = getInboxes(released.tick - 1).apply(shard);
         BitSet sources = released.getSources(shard);
-        long[] setupLog = released.getSetupLog(shard);
+        Supplier<long[]> setupLog = released.createSetupLogEncoder(shard);
         return inbox.containsAll(sources)
-                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, setupLog, sources, heap))
+                ? new ReadyTick(
+                        released.tick, () -> inbox.assembleInputs(released.globals, setupLog.get(), sources, heap))
                 : null;
     }
 

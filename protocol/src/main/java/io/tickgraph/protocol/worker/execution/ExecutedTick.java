@@ -5,7 +5,6 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.LogPosition;
@@ -29,12 +28,13 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
             long earlyNanos) {}
 
     /** Executes a tick. Runs in a task. */
-    static ExecutedTick execute(Environment clock, RunDescription run, ShardExecutor executor, Request request) {
+    static ExecutedTick execute(Environment clock, RunDescription run, LoadedShard loaded, Request request) {
+        ShardExecutor executor = loaded.executor;
         long startNanos = clock.getNanos();
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs().get();
         executor.setCrossChecking(request.record() != null && run.spec().replaysAll());
-        SetupLog.repeatRounds(inputs.readSetupLog(), executor);
+        loaded.setupRepeater.repeatRounds(inputs.readSetupLog(), executor);
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);

@@ -71,7 +71,7 @@ public final class JobRunner {
         this.directory = directory;
         this.snapshots = snapshots;
         this.runners = runners;
-        setupRunner = new SetupRunner(run.spec().replaysAll(), heap, runners);
+        setupRunner = new SetupRunner(run.spec().awaitsStandbys(), heap, runners);
     }
 
     public void handleRequest(Order.JobRequest request) {

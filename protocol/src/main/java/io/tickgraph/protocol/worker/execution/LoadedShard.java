@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
 public final class LoadedShard implements AutoCloseable {
     final ShardExecutor executor;
+    final SetupRepeater setupRepeater;
     private final PinnedHeap.Reservation heap;
 
     /** Closed at once if the executor has a copy of its own. */
@@ -63,12 +64,14 @@ public final class LoadedShard implements AutoCloseable {
 
     LoadedShard(
             ShardExecutor executor,
+            SetupRepeater setupRepeater,
             ResidentBlobs.Copy topology,
             PinnedHeap.Reservation heap,
             CheckpointFile.Header header) {
         this.heap = heap;
         header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk.tick(), chunk.rows())));
         this.executor = executor;
+        this.setupRepeater = setupRepeater;
         this.topology = topology;
         if (executor instanceof IsolatedExecutor) {
             topology.close();

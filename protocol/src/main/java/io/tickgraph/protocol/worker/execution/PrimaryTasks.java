@@ -107,7 +107,7 @@ final class PrimaryTasks {
         slot.runAllocatingTask(
                 createTickLauncher(loaded),
                 () -> {
-                    ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
+                    ExecutedTick executed = ExecutedTick.execute(environment, run, loaded, request);
                     heap.checkShardBytes(executed.outbox().data().length);
                     if (run.spec().replaysAll()) {
                         // Any difference from this result fails the run, so corrupt memory must not produce one. A

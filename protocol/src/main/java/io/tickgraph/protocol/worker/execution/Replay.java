@@ -31,7 +31,7 @@ final class Replay {
             LogRecord.Header header = record.decodeHeader();
             var request = new ExecutedTick.Request(
                     header.shard(), header.previous(), header.position().tick(), record::decodeInputs, record, 0);
-            ExecutedTick executed = ExecutedTick.execute(clock, run, loaded.executor, request);
+            ExecutedTick executed = ExecutedTick.execute(clock, run, loaded, request);
             if (!executed.getPosition().equals(header.position())) {
                 // A mismatch can fail the run, unless these checks blame this executor's memory.
                 loaded.verifyMemory();

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 
 /** Computes the terms of setup rounds and merges them as they arrive. Only few large terms exist at a time. */
 final class SetupRunner {
-    private static final long MAX_RUNNING_TERM_BYTES = 32L << 20;
+    static final int MAX_RUNNING_TERM_BYTES = 32 << 20;
 
     private final boolean hashesTerms;
     private final SignalHeap heap;

@@ -30,6 +30,7 @@ public final class ShardLoader {
     private final RunDirectory directory;
     private final OpenResources resources;
     private final ProcessAssignment processes;
+    private final SetupRepeater setupRepeater = new SetupRepeater();
 
     public ShardLoader(
             RunDescription run,
@@ -106,6 +107,7 @@ public final class ShardLoader {
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {
                 pinned.addBytes(pinnedRequest);
+                setupRepeater.loadPlan(model);
                 return resources.addResource(
                         hasCheckpoint
                                 ? restoreWithRetry(model, shard, topology, pinned)
@@ -122,7 +124,8 @@ public final class ShardLoader {
             ShardProgram model, int shard, ResidentBlobs.Copy topology, PinnedHeap.Reservation pinned) {
         BatchSet outbox = BatchSet.createEmpty(run.spec().getShardCount());
         var header = new CheckpointFile.Header(run.runKey(), shard, LogPosition.INITIAL, 0, outbox, List.of());
-        return new LoadedShard(model.createExecutor(shard, topology.getSegment()), topology, pinned, header);
+        return new LoadedShard(
+                model.createExecutor(shard, topology.getSegment()), setupRepeater, topology, pinned, header);
     }
 
     /** The first failure may have been a transient read error. */
@@ -157,7 +160,7 @@ public final class ShardLoader {
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
             CheckpointFile.Reader reader = checkpoint.openReader(run.runKey(), shard);
             StateDecodingException.restoreState(executor, reader.state());
-            return new LoadedShard(executor, topology, pinned, reader.header());
+            return new LoadedShard(executor, setupRepeater, topology, pinned, reader.header());
         } catch (IOException | RuntimeException | Error failure) {
             executor.close();
             throw failure;
