@@ -13,7 +13,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param proposalTimeoutNanos a proposal that takes longer may be waiting for a paused leader, and is made again
  * @param sealIntervalNanos the least time between two output parts
  * @param auditIntervalNanos the least time between two audits
- * @param auditTimeoutNanos until an audit other than the final one is abandoned
+ * @param auditTimeoutNanos until an audit is abandoned; the final one only after this long without progress
  * @param stallDelayNanos a shorter shortage stops releases and commits too, but is not shown as a pause
  * @param recomputeDelayNanos until a shard without a replica is recomputed
  * @param cancellationTimeoutNanos until a cancelled run is retired without a last verification of its state

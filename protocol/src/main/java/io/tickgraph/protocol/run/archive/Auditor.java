@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. Up to every
  * second audit goes to a worker without executors, so that its JVM has compiled the model before a takeover. The primary
- * of a shard without another replica replays its own log.
+ * of a shard without another replica replays its own log, as does one whose followers make no progress in the final audit.
  */
 public final class Auditor {
     private static final long WARM_UP_INTERVAL_NANOS = 20 * SECOND_NANOS;
@@ -35,6 +35,9 @@ public final class Auditor {
     /** A primary's own replay holds up the barrier. */
     private static final int PRIMARY_IDLE_RATIO = 100;
 
+    /** Loading a checkpoint may take this many times as long as copying the replica. */
+    private static final int LOAD_TIME_FACTOR = 10;
+
     private final Environment environment;
     private final BiConsumer<Integer, Runnable> startPrimaryReplay;
 
@@ -44,6 +47,11 @@ public final class Auditor {
     private State state;
     private int nextShard;
     private boolean wasWarmUp;
+
+    /** The most ticks that followers' executors had together since the final commit, and when they reached them. */
+    private long finalReplayedTickCount = -1;
+
+    private long finalProgressNanos;
 
     /** {@code Idle} leads to a replay. A final one that succeeds leads to {@code Finished}, and any other to {@code Idle}. */
     private sealed interface State {}
@@ -93,12 +101,13 @@ public final class Auditor {
         view.getWorkers().stream()
                 .filter(worker -> worker.replicas().values().stream().anyMatch(WorkerState.ReplicaState::hasExecutor))
                 .forEach(worker -> lastExecutorNanos.put(worker.name(), view.nowNanos()));
+        boolean areFollowersStalled = isFinalTickCommitted && checkFinalProgress(view, placement);
         if (state instanceof FollowerReplay replay) {
-            checkReplay(view, placement, replay);
+            checkReplay(view, placement, replay, areFollowersStalled);
         }
         if (state instanceof Idle idle) {
             if (isFinalTickCommitted) {
-                startFinalAudit(view, placement);
+                startFinalAudit(view, placement, areFollowersStalled);
             } else if (view.nowNanos() - idle.nextAuditNanos() >= 0) {
                 state = new Idle(view.nowNanos() + SECOND_NANOS);
                 selectCandidate(view, placement).ifPresent(candidate -> startAudit(candidate, false));
@@ -106,7 +115,28 @@ public final class Auditor {
         }
     }
 
-    private void checkReplay(ClusterView view, Placement placement, FollowerReplay replay) {
+    /** Returns whether no follower has replayed a tick within the timeout, which includes the loading of a checkpoint. */
+    private boolean checkFinalProgress(ClusterView view, Placement placement) {
+        long replayedTickCount = placement.shards().stream()
+                .flatMap(assignment -> listMembers(view, assignment))
+                .filter(member -> member.role() != ReplicaRole.PRIMARY && member.isReplaying())
+                .mapToLong(member ->
+                        Math.max(0, member.worker().getReplica(member.shard()).executorTick()))
+                .sum();
+        if (replayedTickCount > finalReplayedTickCount) {
+            finalReplayedTickCount = replayedTickCount;
+            finalProgressNanos = view.nowNanos();
+        }
+        long loadNanos = view.shards().stream()
+                .mapToLong(shard -> shard.size().estimateCopyNanos())
+                .max()
+                .orElse(0);
+        return view.nowNanos() - finalProgressNanos
+                > environment.getSettings().run().auditTimeoutNanos() + LOAD_TIME_FACTOR * loadNanos;
+    }
+
+    private void checkReplay(
+            ClusterView view, Placement placement, FollowerReplay replay, boolean areFollowersStalled) {
         RunTiming timing = environment.getSettings().run();
         int shard = replay.audit().shard();
         long durationNanos = view.nowNanos() - replay.startNanos();
@@ -121,16 +151,17 @@ public final class Auditor {
                 || auditor.worker().getReplica(shard).executorTick() >= replay.targetTick()
                 || auditor.worker().getReplica(shard).lacksMemory()
                 || (replay.isFinal()
-                        ? !view.isInSync(auditor.worker(), shard)
+                        ? areFollowersStalled || !view.isInSync(auditor.worker(), shard)
                         : durationNanos > timing.auditTimeoutNanos())) {
             state = new Idle(view.nowNanos() + Math.max(timing.auditIntervalNanos(), IDLE_RATIO * durationNanos));
         }
     }
 
     /** Awaits a standby, or else has the longest interval replayed: by a follower if one can, else by its primary. */
-    private void startFinalAudit(ClusterView view, Placement placement) {
+    private void startFinalAudit(ClusterView view, Placement placement, boolean areFollowersStalled) {
         List<Candidate> members = placement.shards().stream()
                 .flatMap(assignment -> listMembers(view, assignment))
+                .filter(member -> !areFollowersStalled || member.role() == ReplicaRole.PRIMARY)
                 .toList();
         List<Candidate> standbys = members.stream()
                 .filter(member -> member.role() == ReplicaRole.STANDBY && member.isReplaying())

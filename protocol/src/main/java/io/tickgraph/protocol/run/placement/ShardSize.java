@@ -24,7 +24,7 @@ public record ShardSize(long topologyBytes, long stateBytes, long memoryBytes, l
     }
 
     /** Returns how long copying the state takes. */
-    long estimateCopyNanos() {
+    public long estimateCopyNanos() {
         return stateBytes * TRANSFER_NANOS_PER_BYTE;
     }
 }
