@@ -60,6 +60,25 @@ class LostContactTest {
     }
 
     @Test
+    void takesOverShardsOfAnAbsentWorkerAlthoughTheOutageRecurs() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 4)) {
+            script.runUntilTick(20);
+            for (int outageCount = 0; outageCount < 3; outageCount++) {
+                List<Runnable> healActions = script.cluster.workers.stream()
+                        .map(worker -> cutOffWorker(script, worker))
+                        .toList();
+                script.cluster.workers.getFirst().cutPower();
+                script.runFor(4 * SECOND_NANOS);
+                healActions.forEach(Runnable::run);
+                script.runFor(3 * SECOND_NANOS);
+            }
+
+            assertTrue(script.getRun(1).activity().events().stream()
+                    .anyMatch(event -> event.type() == RunEvent.Type.TAKEOVER));
+        }
+    }
+
+    @Test
     void pausesRunWhoseCoordinatorRestartsWithoutWorkers() {
         try (var script = new ScriptedRun(1, DENSE_VARIANT, 4)) {
             script.runUntilTick(20);

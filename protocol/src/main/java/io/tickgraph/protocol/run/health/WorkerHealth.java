@@ -1,13 +1,20 @@
 package io.tickgraph.protocol.run.health;
 
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
  * The failure detector's judgement of one worker.
  *
  * @param availabilityChangeNanos when {@link #isAvailable} last changed, or else when the worker was first polled
+ * @param lastOutageNanos when the worker last ceased to be available
  */
-public record WorkerHealth(Liveness liveness, long availabilityChangeNanos, Set<Impairment> impairments) {
+public record WorkerHealth(
+        Liveness liveness, long availabilityChangeNanos, Set<Impairment> impairments, OptionalLong lastOutageNanos) {
+    public WorkerHealth(Liveness liveness, long availabilityChangeNanos, Set<Impairment> impairments) {
+        this(liveness, availabilityChangeNanos, impairments, OptionalLong.empty());
+    }
+
     /** Silence leads from {@code RESPONSIVE} through {@code SUSPECT} to {@code FAILED}; a status leads back. */
     public enum Liveness {
         /** Has never answered this coordinator. */
@@ -59,9 +66,13 @@ public record WorkerHealth(Liveness liveness, long availabilityChangeNanos, Set<
     }
 
     WorkerHealth changeTo(Liveness newLiveness, Set<Impairment> newImpairments, long nowNanos) {
-        var changed = new WorkerHealth(newLiveness, availabilityChangeNanos, newImpairments);
+        var changed = new WorkerHealth(newLiveness, availabilityChangeNanos, newImpairments, lastOutageNanos);
         return changed.isAvailable() == isAvailable()
                 ? changed
-                : new WorkerHealth(newLiveness, nowNanos, newImpairments);
+                : new WorkerHealth(
+                        newLiveness,
+                        nowNanos,
+                        newImpairments,
+                        isAvailable() ? OptionalLong.of(nowNanos) : lastOutageNanos);
     }
 }

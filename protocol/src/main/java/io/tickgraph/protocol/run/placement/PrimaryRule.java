@@ -151,6 +151,7 @@ final class PrimaryRule {
     /**
      * Returns whether all workers fell silent with {@code primary}, which the coordinator's own network explains better than their
      * failure. TCP retransmits with an exponential backoff, so their answers can resume as far apart as the outage was long.
+     * A much later outage of the others explains nothing, and its repetitions would postpone the takeover without limit.
      */
     private boolean mayBeCutOffFromCoordinator(WorkerState primary) {
         return primary.health().liveness() == WorkerHealth.Liveness.FAILED
@@ -163,8 +164,16 @@ final class PrimaryRule {
                             long timeoutNanos = Math.min(
                                     outageNanos + view.timing().repairDelayNanos(),
                                     view.timing().discoveryNanos());
-                            return outageNanos > 0 && view.hasReturnedWithin(worker, timeoutNanos);
+                            return outageNanos > 0
+                                    && view.hasReturnedWithin(worker, timeoutNanos)
+                                    && !hasLaterOutage(worker, primary);
                         });
+    }
+
+    private boolean hasLaterOutage(WorkerState worker, WorkerState primary) {
+        long failureNanos = primary.health().availabilityChangeNanos();
+        return worker.health().lastOutageNanos().orElse(failureNanos) - failureNanos
+                > view.timing().discoveryNanos();
     }
 
     /** After a restart of the whole cluster, the first workers to return would otherwise replay all heavy shards. */
