@@ -87,26 +87,13 @@ public final class DemoCommand implements Callable<Integer> {
                 client, client.submitRun("demo", graphId, Scenario.parseToml(SCENARIO)), (status, progressBar) -> {
                     if (!hasKilledWorker && status.committedTick() >= KILL_TICK) {
                         hasKilledWorker = true;
-                        progressBar.printMessage("Killed " + killWorker(cluster, status.runId())
-                                + " with SIGKILL after tick " + status.committedTick());
+                        new WorkerKiller(cluster, status.runId()).causeTakeover(progressBar::printMessage);
                     }
                 });
         if (!run.hasSucceeded()) {
             throw new IOException(RunWatcher.formatState(run));
         }
         return run;
-    }
-
-    /** Kills the worker that executes shard 0, and returns its name. */
-    private static String killWorker(TemporaryCluster cluster, long runId) throws IOException {
-        String workerName = cluster.getClient().getShards(runId).getFirst().worker();
-        cluster.getProcesses().stream()
-                .filter(process -> process.name().equals(workerName))
-                .findFirst()
-                .flatMap(process -> ProcessHandle.of(process.pid()))
-                .orElseThrow(() -> new IOException("The worker of shard 0, '" + workerName + "', is not running"))
-                .destroyForcibly();
-        return workerName;
     }
 
     private static void printCurve(ClusterClient client, RunStatus run) throws IOException {

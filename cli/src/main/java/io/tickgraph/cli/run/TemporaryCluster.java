@@ -79,7 +79,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Throws if processes keep exiting. */
-    synchronized void restartExitedProcesses() throws IOException {
+    public synchronized void restartExitedProcesses() throws IOException {
         for (ClusterFile.ProcessEntry process : getProcesses()) {
             if (lockFile.isOpen() && !LocalCluster.isRunning(process.pid())) {
                 if (++restartCount > MAX_RESTART_COUNT) {
