@@ -282,7 +282,7 @@ were stopped or not recomputed, and the other unfinished ones continued and pass
 
 | Promise | Check |
 |---|---|
-| `verified_tick` equals the committed tick of a run that executes twice, and is -1 otherwise | Every status |
+| `verified_tick` never decreases, and equals the committed tick unless a `verification` event of a run with standbys, or of its parent, announces the next tick | Every status |
 | An irreproducible jar fails, and serves no differing tick | A static counter in tick 150. Statuses, tick listings and snapshots end before it; earlier ticks equal the reference |
 | A paused model process is replaced | `SIGSTOP` without `SIGCONT`; the worker must end the process |
 | Recomputations start from a backup | The export of a long run's last tick but one starts in its second half, and equals the reference |

@@ -14,6 +14,7 @@ from local_cluster import Record, run_command
 from workload_clients import IRREPRODUCIBLE_RUN_NAME, IRREPRODUCIBLE_TICK, TERMINAL_STATES, Workload
 
 TWICE_EXECUTED_RUN_NAMES = ("jar", "verified", IRREPRODUCIBLE_RUN_NAME)
+MAX_EVENT_COUNT = 4096
 
 
 class HistoryChecker:
@@ -28,6 +29,8 @@ class HistoryChecker:
         self.violations: dict[str, list[object]] = defaultdict(list)
         # For each run, the response time and value of each increase of the highest committed tick.
         self.commits: dict[int, list[tuple[float, int]]] = defaultdict(lambda: [(0, -1)])
+        self.verifications: dict[int, list[tuple[float, int]]] = defaultdict(lambda: [(0, -1)])
+        self.last_events: dict[int, list[Record]] = {}
         self.ticks: dict[int, dict[int, Record]] = defaultdict(dict)
         self.creation_times: dict[int, float] = {}
         self.deletion_start_times: dict[int, float] = {}
@@ -43,6 +46,8 @@ class HistoryChecker:
                 self.deletion_start_times.setdefault(run_id, request["start_time"])
                 if request["status"] == 204:
                     self.deletion_end_times[run_id] = request["time"]
+            elif request["status"] == 200 and (match := re.fullmatch(r"/runs/(\d+)/events", request["path"])):
+                self.last_events[int(match[1])] = request["body"]
         for request in self.records["request"]:
             self._check_request(request)
         for index, launcher in enumerate(reference_launchers):
@@ -74,8 +79,7 @@ class HistoryChecker:
 
     def _get_committed_tick(self, run_id: int, time: float) -> int:
         """Returns the highest tick that any client had received before `time`."""
-        commits = self.commits[run_id]
-        return commits[bisect.bisect_left(commits, (time, -1)) - 1][1]
+        return find_tick_before(self.commits[run_id], time)
 
     def _record_commit(self, run_id: int, time: float, tick: int) -> None:
         if tick > self.commits[run_id][-1][1]:
@@ -117,10 +121,7 @@ class HistoryChecker:
                 self._check_condition("an irreproducible jar fails, and names the tick", names_tick, evidence)
         else:
             self._check_condition("no other run fails", state != "FAILED", evidence)
-        # The other runs have `verify = "standby"`, which commits without a standby that does not fit.
-        min_verified_tick = tick if run["name"] in TWICE_EXECUTED_RUN_NAMES else -1
-        is_in_range = min_verified_tick <= run["verified_tick"] <= tick
-        self._check_condition("verified_tick follows `verify`", is_in_range, evidence)
+        self._check_verified_tick(request, run, evidence)
         first_run_id = self.run_ids.setdefault(run["request_id"], run_id)
         self._check_condition("one run per request id", first_run_id == run_id, evidence)
         if state == "PAUSED":
@@ -140,6 +141,28 @@ class HistoryChecker:
                     self._check_condition(f"P5: not RUNNING during {interval['type']}", state != "RUNNING", evidence)
         self.creation_times.setdefault(run_id, request["time"])
         self._record_commit(run_id, request["time"], tick)
+
+    def _check_verified_tick(self, request: Record, run: Record, evidence: object) -> None:
+        run_id, verified_tick = run["run_id"], run["verified_tick"]
+        increases = self.verifications[run_id]
+        minimum_tick = find_tick_before(increases, request["start_time"])
+        self._check_condition("verified_tick never decreases", verified_tick >= minimum_tick, evidence)
+        if verified_tick > increases[-1][1]:
+            increases.append((request["time"], verified_tick))
+        is_expected = verified_tick == run["committed_tick"]
+        if verified_tick < run["committed_tick"] and run["name"] not in TWICE_EXECUTED_RUN_NAMES:
+            # The other runs have `verify = "standby"`. A fork inherits the end of its parent's verified ticks.
+            executing_id = run["parent_run_id"] if verified_tick < run["fork_tick"] else run_id
+            is_expected = self._is_announced(executing_id, verified_tick + 1)
+        self._check_condition("verified_tick follows `verify`", is_expected, (evidence, verified_tick))
+
+    def _is_announced(self, run_id: int, tick: int) -> bool:
+        """Returns whether the run's events put `tick` among the commits after one execution, or have dropped it."""
+        events = self.last_events.get(run_id, [])
+        if len(events) >= MAX_EVENT_COUNT and events[0]["to_tick"] >= tick:
+            return True
+        earlier_events = [event for event in events if event["type"] == "verification" and event["from_tick"] <= tick]
+        return bool(earlier_events) and "after one execution" in earlier_events[-1]["detail"]
 
     def _check_served_tick(self, run_id: int, tick: int) -> None:
         if run_id in self.irreproducible_run_ids:
@@ -187,6 +210,10 @@ class HistoryChecker:
                 values = {"tick": tick, "digest": row["digest"], **row["counters"]}
                 is_equal = [{key: str(value) for key, value in values.items()}] == expected_rows[tick : tick + 1]
                 self._check_condition(f"P1: ticks equal {reference_directory.name}", is_equal, (result["run_id"], row))
+
+
+def find_tick_before(increases: list[tuple[float, int]], time: float) -> int:
+    return increases[bisect.bisect_left(increases, (time, -1)) - 1][1]
 
 
 def describe_fault(fault: Record) -> str:

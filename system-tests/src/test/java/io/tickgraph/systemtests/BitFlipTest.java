@@ -12,7 +12,7 @@ class BitFlipTest extends SystemTestBase {
 
     /** With {@code stride} 1 every vertex is updated in every tick; with a large one, only the neighbours of vertex 0. */
     @ParameterizedTest(name = "stride={0} verify={1}")
-    @CsvSource({"1, sampled", "1000000, sampled", "1, all", "1000000, all"})
+    @CsvSource({"1, sampled", "1000000, sampled", "1, standby", "1000000, standby", "1, all", "1000000, all"})
     void continuesWithCorrectTicksAfterBitFlips(int stride, String verify) throws Exception {
         cluster.createCluster(1, 3, "--allow-fault-injection");
         TestRun run = submitRun(createAuditWorkload()
