@@ -75,6 +75,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             world.checkInvariant(
                     run.getCommittedTick() >= previous.getCommittedTick(),
                     () -> "P4: the committed tick went backward");
+            world.checkInvariant(
+                    run.getVerifiedTick() >= Math.min(previous.getVerifiedTick(), run.getLastTrustedTick()),
+                    () -> "verified_tick went backward");
             if (isFailedByMiscalculation(run)) {
                 hasFailedOnDifference = true;
                 world.recordPath("observed: run failed on a difference", run.id());
@@ -186,6 +189,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             world.checkInvariant(
                     run.lifecycle().getState() != RunState.PAUSED, () -> "P5: a paused run committed a tick");
             checkTicks(run, previous.getCommittedTick() + 1);
+            checkVerificationEvents(run);
             checkVerifiedTick(previous, run);
             run.progress()
                     .frontier()
@@ -200,14 +204,31 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
 
     /** Returns whether the run's latest verification event announces commits without a second execution. */
     private static boolean isExecutedOnce(RunRecord run) {
-        return run.activity().events().reversed().stream()
+        return listVerificationEvents(run).size() % 2 == 1;
+    }
+
+    private static List<RunEvent> listVerificationEvents(RunRecord run) {
+        return run.activity().events().stream()
                 .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
-                .findFirst()
-                .filter(event -> event.detail().contains("after one execution"))
-                .isPresent();
+                .toList();
+    }
+
+    private void checkVerificationEvents(RunRecord run) {
+        List<RunEvent> events = listVerificationEvents(run);
+        for (int index = 0; index < events.size(); index++) {
+            world.checkInvariant(
+                    events.get(index).detail().contains("after one execution") == (index % 2 == 0),
+                    () -> "The verification events do not alternate: " + events);
+        }
     }
 
     private void checkVerifiedTick(RunRecord previous, RunRecord run) {
+        world.checkInvariant(
+                !run.getSpec().prefersStandbys()
+                        || previous.getVerifiedTick() < previous.getCommittedTick()
+                        || run.getVerifiedTick() == run.getLastTrustedTick()
+                        || isExecutedOnce(run),
+                () -> "No event explains verified_tick=" + run.getVerifiedTick());
         for (int tick = previous.getVerifiedTick() + 1; tick <= run.getVerifiedTick(); tick++) {
             for (int shard = 0; shard < run.getSpec().getShardCount(); shard++) {
                 String position = "tick " + tick + " of shard " + shard;
@@ -252,7 +273,11 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                 wrongRecomputationIds.add(run.id());
                 return;
             }
-            if (hasMiscalculation && !isExpected && tick > run.getVerifiedTick() && isExecutedOnce(run)) {
+            if (hasMiscalculation
+                    && !isExpected
+                    && tick > run.getVerifiedTick()
+                    && isExecutedOnce(run)
+                    && tick >= listVerificationEvents(run).getLast().fromTick()) {
                 world.recordPath("observed: miscalculation committed without a standby", run.id());
                 hasFailedOnDifference = true;
                 return;

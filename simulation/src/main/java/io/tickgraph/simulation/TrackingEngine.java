@@ -30,6 +30,9 @@ final class TrackingEngine implements Engine {
 
     Miscalculation miscalculation = Miscalculation.DIGEST;
 
+    /** Whether the next tick with output rows, on any executor, loses them. No digest or counter shows that. */
+    boolean omitsNextRows;
+
     /** The shard whose next new tick or setup round reports a wrong first count, as after a bit flip; or -1. */
     int miscountingShard = -1;
 
@@ -263,6 +266,10 @@ final class TrackingEngine implements Engine {
                 byte[] output = outputsByTick.get(lastTick.get());
                 if (output != null) {
                     return copyResult(tick, tick.digest(), tick.contributions(), output.clone());
+                }
+                if (omitsNextRows && tick.output().length > 0) {
+                    omitsNextRows = false;
+                    return copyResult(tick, tick.digest(), tick.contributions(), new byte[0]);
                 }
                 if (lastTick.get() == staticStateTick) {
                     int earlierCount = staticCountsByProgram.merge(programNumber, 1, Integer::sum) - 1;

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The standbys of {@code verify = "standby"} stall no run, and {@code verified_tick} covers only what they reproduced. */
 class DefaultStandbyTest {
@@ -132,6 +133,33 @@ class DefaultStandbyTest {
 
             assertEquals(1, script.getRun(1).progress().discards().size());
             assertEquals(-1, script.getRun(1).getVerifiedTick());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesVerificationEventsAfterFailover(boolean hasJoiningMachine) {
+        try (var script = startRun(SIX_SHARDS, 1, 100)) {
+            script.cluster.workers.getFirst().computeSlowness = 5;
+            script.runUntilTick(10);
+            if (hasJoiningMachine) {
+                script.pauseRun();
+                script.cluster
+                        .addWorker("joining-machine", SimulatedCluster.AMPLE_MEMORY_BYTES)
+                        .start();
+                script.runFor(COMMIT_TIMEOUT_NANOS);
+            }
+            script.cluster.coordinators.forEach(Host::kill);
+            script.cluster.coordinators.forEach(Host::start);
+            script.runFor(COMMIT_TIMEOUT_NANOS);
+            script.resumeRun();
+            script.finishRuns();
+
+            assertEquals(
+                    hasJoiningMachine ? List.of(true, false) : List.of(true),
+                    listEvents(script.getRun(1), RunEvent.Type.VERIFICATION).stream()
+                            .map(event -> event.detail().contains("after one execution"))
+                            .toList());
         }
     }
 

@@ -102,8 +102,9 @@ public final class RunCoordinator {
         jobs = new Jobs(scope, epoch);
         gate = new ReleaseGate(window, scope.getNanos());
         commitRule = new CommitRule(window, spec.verifiesAll(), spec.replaysAll());
-        standbyRule = new StandbyRule(window, commitRule, this::recordVerificationEvent, scope.getNanos());
-        commits = new CommitTracker(scope, window);
+        standbyRule = new StandbyRule(
+                window, commitRule, run.activity().events(), this::recordVerificationEvent, scope.getNanos());
+        commits = new CommitTracker(scope, window, spec.hashesPositions());
         detector = new FailureDetector(scope, run.id(), this::requestPlan);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
         stalls = new StallMonitor(services, proposer);

@@ -10,9 +10,12 @@ import java.util.List;
  */
 public record HistoryFile(TickHistory history, List<RunEvent> events, long runId) {
     /** A lost blob is restored only from identical bytes, so this version changes only with this record's encoding. */
-    private static final VersionedCodec<HistoryFile> CODEC = new VersionedCodec<>(HistoryFile.class, 2);
+    private static final VersionedCodec<HistoryFile> CODEC = new VersionedCodec<>(HistoryFile.class, 4);
 
     public static byte[] encodeTicks(long runId, List<TickSummary> ticks) {
+        if (ticks.stream().allMatch(summary -> summary.positionHash() == TickSummary.NO_HASH)) {
+            return VersionTwoHistoryFile.encodeTicks(runId, ticks);
+        }
         return CODEC.encodeCompressed(new HistoryFile(TickHistory.EMPTY.appendTicks(ticks), List.of(), runId));
     }
 
@@ -22,7 +25,8 @@ public record HistoryFile(TickHistory history, List<RunEvent> events, long runId
 
     /** Returns this file's summaries in {@code firstTick..lastTick} inclusive. */
     public List<TickSummary> getRange(int firstTick, int lastTick) {
-        // Format version 2 stores no earlier segments, so its history counts from 0 whatever its first tick is.
+        // From format version 2, a file has no earlier segments, so its history counts from 0 whatever its first tick
+        // is.
         int firstIndex = history.getFirstResidentTick();
         int offset = history.getRange(firstIndex, firstIndex).getFirst().tick() - firstIndex;
         return history.getRange(Math.max(0, firstTick) - offset, lastTick - offset);

@@ -196,6 +196,14 @@ public record RunSpec(
                 && lineage.stream().allMatch(spec -> spec.modelJar.isEmpty() || spec.executesTwice());
     }
 
+    /**
+     * Returns whether tick summaries have a position hash. Each position depends on all earlier ones, and this release need
+     * not reproduce the signal and row bytes of an earlier one, so the run from tick 0 decides.
+     */
+    public boolean hashesPositions() {
+        return StoredVersion.isAfterThirdVersion(listLineage().getLast().scenarioJson);
+    }
+
     /** Returns the memory without which the run cannot advance. */
     public long getRequiredMemoryBytes() {
         return Arrays.stream(memoryBytes).sum() * (verifiesAll ? 2 : 1);

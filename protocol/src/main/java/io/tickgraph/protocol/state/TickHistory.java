@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segment> storedSegments) {
     public static final TickHistory EMPTY = new TickHistory(List.of(), List.of(), List.of());
 
-    private static final int CHUNK_TICKS = 256;
+    static final int CHUNK_TICKS = 256;
     private static final RecordCodec<Chunk> CODEC = RecordCodec.createForStorage(Chunk.class);
 
     /** The stored form of {@code CHUNK_TICKS} consecutive summaries. */

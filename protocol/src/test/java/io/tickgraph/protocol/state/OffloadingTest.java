@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.storage.BlobRef;
+import java.io.ByteArrayInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -11,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +34,20 @@ class OffloadingTest {
                 fixture.getRun(runId).getHistory().getRange(0, Integer.MAX_VALUE).stream()
                         .map(TickSummary::digest)
                         .toList());
+    }
+
+    /** The hash is that of the bytes that release 0.2.0 compresses. */
+    @Test
+    void encodesTicksWithoutPositionHashesAsFormatVersionTwo() throws Exception {
+        List<TickSummary> ticks = IntStream.range(0, 300)
+                .mapToObj(tick -> new TickSummary(tick, -31L * tick, new long[] {tick, 7}, tick + 1, tick, 2))
+                .toList();
+        try (var input = new InflaterInputStream(new ByteArrayInputStream(HistoryFile.encodeTicks(5, ticks)))) {
+            assertEquals(
+                    "cc44b2e366cc7e779aa91f0279512e87063d8f9e0aa1bab51a0426d66a5e19b1",
+                    HexFormat.of()
+                            .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())));
+        }
     }
 
     @Test

@@ -18,12 +18,14 @@ public final class CommitTracker {
 
     private final Environment environment;
     private final TickWindow window;
+    private final boolean hashesPositions;
     private double intervalFactor = 1;
     private long proposalNanos;
     private int proposedTickCount;
     private long commitNanos;
 
-    public CommitTracker(Environment environment, TickWindow window) {
+    public CommitTracker(Environment environment, TickWindow window, boolean hashesPositions) {
+        this.hashesPositions = hashesPositions;
         this.environment = environment;
         this.window = window;
         proposalNanos = environment.getNanos();
@@ -54,7 +56,9 @@ public final class CommitTracker {
         commitNanos = 0;
         long ageMillis = (proposalNanos - ticks.getLast().completionNanos()) / MILLISECOND_NANOS;
         return new RunChange.Commit(
-                ticks.stream().map(TickWindow.CompletedTick::summary).toList(),
+                ticks.stream()
+                        .map(tick -> hashesPositions ? tick.summary().withPositionHash(tick.after()) : tick.summary())
+                        .toList(),
                 ticks.getLast().after(),
                 timings,
                 Optional.of(new Pace(lastTick, environment.getEpochMillis() - ageMillis, nanosPerTick)),

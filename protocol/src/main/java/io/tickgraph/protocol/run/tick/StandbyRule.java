@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run.tick;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.protocol.state.RunEvent;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -22,12 +23,14 @@ public final class StandbyRule {
     /** A longer interval between two calls is a pause of the run or of the coordinator, and no delay by a standby. */
     private static final long MAX_ELAPSED_NANOS = SECOND_NANOS;
 
+    private static final String UNVERIFIED_PREFIX = "Ticks are committed after one execution";
+
     private final TickWindow window;
     private final CommitRule commitRule;
     private final Consumer<String> recordEvent;
     private final Map<Integer, StandbyWait> waitsByShard = new HashMap<>();
 
-    /** The shards whose last committed position was executed once. */
+    /** The shards whose last committed position was executed once, or may have been under an earlier coordinator. */
     private final BitSet unverifiedShards = new BitSet();
 
     private BitSet awaitedShards = new BitSet();
@@ -36,12 +39,25 @@ public final class StandbyRule {
     /** A commit may end at {@code lastTick}. Two machines have executed its first {@code verifiedTickCount} ticks. */
     public record Limit(int lastTick, int verifiedTickCount) {}
 
-    /** {@code recordEvent} takes a description whenever commits begin or cease to include ticks that were executed once. */
-    public StandbyRule(TickWindow window, CommitRule commitRule, Consumer<String> recordEvent, long nowNanos) {
+    /**
+     * {@code recordEvent} takes a description whenever commits begin or cease to include ticks that were executed once. The
+     * last such event among {@code earlierEvents} tells which held under the previous coordinator.
+     */
+    public StandbyRule(
+            TickWindow window,
+            CommitRule commitRule,
+            List<RunEvent> earlierEvents,
+            Consumer<String> recordEvent,
+            long nowNanos) {
         this.window = window;
         this.commitRule = commitRule;
         this.recordEvent = recordEvent;
         lastCallNanos = nowNanos;
+        boolean isUnverified = earlierEvents.reversed().stream()
+                .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
+                .limit(1)
+                .anyMatch(event -> event.detail().startsWith(UNVERIFIED_PREFIX));
+        unverifiedShards.set(0, window.getCommitted().shards().size(), isUnverified);
     }
 
     /** Sets the shards that have an executor on a second machine. */
@@ -102,7 +118,7 @@ public final class StandbyRule {
         }
         if (wasVerified && !unverifiedShards.isEmpty()) {
             int shard = unverifiedShards.nextSetBit(0);
-            recordEvent.accept("Ticks are committed after one execution, because shard " + shard
+            recordEvent.accept(UNVERIFIED_PREFIX + ", because shard " + shard
                     + (awaitedShards.get(shard)
                             ? " has a standby that has not caught up"
                             : " has no standby; one needs spare memory on a second machine"));

@@ -91,7 +91,7 @@ class CommitRuleTest {
 
     @Test
     void requiresProposedTickUntilItsOutcomeIsKnown() {
-        var commits = new CommitTracker(new FakeServices(), window);
+        var commits = new CommitTracker(new FakeServices(), window, true);
         commits.startCommit(5, 0, 1, 0);
         assertEquals(
                 List.of(4, 5),
@@ -111,7 +111,7 @@ class CommitRuleTest {
         for (int tick = 5; full.getFillFraction(1) < 1; tick++) {
             full.addTick(createTick(tick, tick, counters));
         }
-        RunChange commit = new CommitTracker(new FakeServices(), full)
+        RunChange commit = new CommitTracker(new FakeServices(), full, true)
                 .startCommit(full.getCompleted().tick(), 0, 1, 0);
 
         int sizeBytes = new ClusterStateMachine().encodeCommand(new Command.UpdateRun(1, 1, 1, List.of(commit))).length;
