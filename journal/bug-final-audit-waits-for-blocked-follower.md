@@ -10,6 +10,7 @@ tick and stayed `RUNNING`, with a standby and with `verify = "sampled"`.
 **Fix.** If no follower replays a tick for 20 s, plus ten times the time to copy the largest shard, a primary replays its own log instead.
 The audit is never skipped. Snapshots and the last seal need only primaries, whose [hung disks](bug-stranded-primary.md) are handled, so they got no timeout.
 
-**Test.** `FinalAuditTest`.
+**Test.** `FinalAuditTest` and `AuditorTest.makesFinalAuditOnPrimaryIfAuditorMakesNoProgress`. `repeatsFinalAuditUntilOneReachesFinalTick` required a wait of 600 s
+for an auditor without progress; its auditor now reports some.
 
 **Cost.** If one replayed tick takes longer than the timeout, the primary repeats the replay.

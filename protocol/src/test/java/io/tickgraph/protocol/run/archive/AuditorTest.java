@@ -39,6 +39,7 @@ class AuditorTest {
     @Test
     void repeatsFinalAuditUntilOneReachesFinalTick() {
         assertEquals("b", advanceAudit(0, true));
+        fixture.setReplica("b", COMMITTED_TICK, COMMITTED_TICK - 1);
         assertEquals("b", advanceAudit(600 * SECOND_NANOS, true));
         fixture.setHealth("b", WorkerHealth.Liveness.FAILED);
         assertEquals("c", advanceAudit(0, true));
@@ -63,6 +64,17 @@ class AuditorTest {
                 .forEach(name ->
                         fixture.setHealth(name, WorkerHealth.Liveness.RESPONSIVE, WorkerHealth.Impairment.MEMORY));
         assertEquals("", advanceAudit(0, true));
+        assertFalse(auditor.isFinished());
+
+        primaryReplays.getFirst().run();
+        assertTrue(auditor.isFinished());
+    }
+
+    @Test
+    void makesFinalAuditOnPrimaryIfAuditorMakesNoProgress() {
+        assertEquals("b", advanceAudit(0, true));
+        assertEquals("b", advanceAudit(19 * SECOND_NANOS, true));
+        assertEquals("", advanceAudit(600 * SECOND_NANOS, true));
         assertFalse(auditor.isFinished());
 
         primaryReplays.getFirst().run();
