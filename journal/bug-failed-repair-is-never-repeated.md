@@ -12,7 +12,7 @@ needs one only for its final snapshot. A repair waited for every other recomputa
 version 4, an ended run whose rows are all stored retires without a failure, and an export recomputes its state. A repair waits for
 an export only if that is of the fork's tick, from which it must start.
 
-A cancelled run with unsealed rows still gets the failure. Without it, a permanent cause would withhold its sealed rows too.
+A cancelled run with unsealed rows still gets the failure, and [its rows are recomputed](bug-k8-cancelled-run-loses-unsealed-rows.md).
 
 **Test.** `StoredDataTest.repeatsFailedRepairOfOutputsAtGrowingIntervals` and `repairsOutputsBesideAPendingExport`;
 `ClusterStateMachineTest.failedRecoveryRetiresCompletedTarget`.

@@ -13,7 +13,7 @@ recomputes the ticks after the last part. The delivered parts, or else that last
 Having the leader do that was rejected: an upgrade would recompute every cancelled or evicted run whose epidemic had died out, read or not.
 Recomputing a snapshot for its frontier was rejected too, because later exports displace it.
 
-If the run has failed, has a jar that was executed once, or its recomputation fails or lacks resources, nothing stored can decide the question. Withholding would make intact results
+If the run has suspect ticks or a jar that was executed once, or its recomputation fails or lacks resources, nothing stored can decide the question. Withholding would make intact results
 unreadable, so the rows are served, and `results` names the ticks that may lack some.
 
 **Test.** `OutputCoverageTest.findsGapAfterLastPartWithoutASnapshot` and `findsGapAfterLastPartOfALiveRun`;

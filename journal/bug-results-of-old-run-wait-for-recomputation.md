@@ -8,6 +8,6 @@
 
 **Fix.** While that is paused or waits in the queue, the stored rows are served, and `results` names the ticks that may lack some.
 
-**Test.** The reproduction script only; CI has none.
+**Test.** `StoredDataRoutesTest.servesStoredRowsWhileTheirRecomputationCannotStart`.
 
 **Cost.** None.

@@ -85,6 +85,40 @@ class StoredDataTest {
     }
 
     @Test
+    void recomputesUnsealedRowsOfACancelledRunWithAFailure() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.runUntil(
+                    "unsealed rows",
+                    () -> script.getRun(1).getOutputTick() < script.getRun(1).getCommittedTick());
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            script.cluster.commitLog.applyDirectly(new Command.CancelRun(1));
+            script.applyChange(new RunChange.Fail("injected"));
+            assertTrue(script.getRun(1).getOutputTick() < script.getRun(1).getCommittedTick());
+            script.runUntil(
+                    "the rows",
+                    () -> script.getRun(1).getOutputTick() == script.getRun(1).getCommittedTick());
+            assertTrue(isStored(script, script.getRun(1).listBlobs().outputParts()));
+        }
+    }
+
+    @Test
+    void repairsLostOutputsOfARunWithAFailure() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.runUntil(
+                    "the last seal",
+                    () -> script.getRun(1).getOutputTick() == script.getRun(1).getSpec().finalTick());
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            script.applyChange(new RunChange.Fail("injected"));
+            assertTrue(script.getRun(1).lifecycle().hasFailure());
+            script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
+            script.runUntil(
+                    "the parts",
+                    () -> isStored(script, script.getRun(1).listBlobs().outputParts()));
+            script.finishRuns();
+        }
+    }
+
+    @Test
     void repairsOutputsAlthoughCoordinatorsRestartEveryFortySeconds() throws IOException {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.finishRuns();

@@ -151,7 +151,7 @@ final class ArchiveMaintainer {
                         .filter(snapshot -> !snapshot.hasMissingBlob(catalog::isMissing))
                         .isPresent();
             case OUTPUTS ->
-                !target.lacksOutputs()
+                OutputCoverage.findUnsealedEnd(target).isEmpty()
                         && OutputCoverage.findDefect(target).isEmpty()
                         && OutputCoverage.findUnverifiedEnd(target).isEmpty()
                         && target.listBlobs().outputParts().stream().noneMatch(catalog::isMissing);
@@ -211,9 +211,7 @@ final class ArchiveMaintainer {
             return Optional.of(new OutputCoverage.TickRange(
                     lostParts.getFirst().firstTick(), lostParts.getLast().lastTick()));
         }
-        return run.lacksOutputs()
-                ? Optional.of(new OutputCoverage.TickRange(run.getOutputTick() + 1, run.getCommittedTick()))
-                : OutputCoverage.findDefect(run);
+        return run.lacksOutputs() ? OutputCoverage.findUnsealedEnd(run) : OutputCoverage.findDefect(run);
     }
 
     boolean isLost(BlobRef blob) {

@@ -139,7 +139,7 @@ public record ClusterState(
     public boolean isSettled(RunRecord run) {
         return run.lifecycle().isRetired()
                 && !run.isInternal()
-                && !run.lacksOutputs()
+                && (run.lifecycle().hasFailure() || !run.lacksOutputs())
                 && getRecomputations(run.id()).isEmpty();
     }
 

@@ -43,9 +43,9 @@ public record Lifecycle(
         return !failure.isEmpty();
     }
 
-    /** Returns whether lost or unsealed output rows are regenerated. */
+    /** Returns whether lost or unsealed output rows are regenerated. A failure does not invalidate the committed ticks. */
     public boolean recomputesOutputs() {
-        return !hasFailure() && firstSuspectTick.isEmpty();
+        return firstSuspectTick.isEmpty();
     }
 
     public RunState getState() {

@@ -65,6 +65,15 @@ public final class OutputCoverage {
         return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.lastTick() + 1, endTick));
     }
 
+    /** Returns the committed ticks whose rows were not yet stored when {@code run} was retired, up to the next fork point. */
+    public static Optional<TickRange> findUnsealedEnd(RunRecord run) {
+        int firstTick = run.getOutputTick() + 1;
+        return run.lifecycle().isRetired() && run.lifecycle().recomputesOutputs() && firstTick <= run.getCommittedTick()
+                ? Optional.of(
+                        new TickRange(firstTick, run.getSpec().limitToScenario(firstTick, run.getCommittedTick())))
+                : Optional.empty();
+    }
+
     /** A jar whose ticks were executed once may give other rows or digests today, which a mere read must not bring about. */
     public static boolean mayRecomputeEnd(RunRecord run) {
         return run.lifecycle().recomputesOutputs()

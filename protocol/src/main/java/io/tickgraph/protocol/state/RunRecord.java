@@ -86,7 +86,7 @@ public record RunRecord(
 
     /** Returns whether a recomputation can be relied on to restore any committed state. */
     public boolean isReproducible() {
-        return lifecycle.recomputesOutputs() && getSpec().isReproducible();
+        return !lifecycle.hasFailure() && lifecycle.recomputesOutputs() && getSpec().isReproducible();
     }
 
     /** Returns the committed {@code snapshot_ticks} that a retired run has executed itself, if it can recompute them. */
@@ -97,9 +97,13 @@ public record RunRecord(
         return ticks.isEmpty() || (lifecycle.isRetired() && isReproducible()) ? ticks : List.of();
     }
 
-    /** Returns whether the run was retired before its last output rows were stored, so that they must be recomputed. */
+    /**
+     * Returns whether the run was retired before its last output rows were stored, so that the leader must recompute them.
+     * Those of a {@code FAILED} run are recomputed only on request, since most are never read.
+     */
     public boolean lacksOutputs() {
-        return lifecycle.isRetired() && lifecycle.recomputesOutputs() && getOutputTick() < getCommittedTick();
+        return lifecycle.phase() != RunState.FAILED
+                && OutputCoverage.findUnsealedEnd(this).isPresent();
     }
 
     /** Returns the last committed tick, or -1. */

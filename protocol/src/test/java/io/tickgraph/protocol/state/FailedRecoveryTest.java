@@ -1,7 +1,6 @@
 package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -25,7 +24,6 @@ class FailedRecoveryTest {
         RunRecord run = fixture.getRun(runId);
         assertTrue(run.lifecycle().isRetired());
         assertEquals(-1, run.getOutputTick());
-        String message = "The leader does not recompute the unsealed rows";
-        expectFailure(AssertionError.class, message, () -> assertTrue(run.lacksOutputs(), message));
+        assertTrue(run.lacksOutputs(), "The leader does not recompute the unsealed rows");
     }
 }

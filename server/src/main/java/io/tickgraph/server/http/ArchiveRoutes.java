@@ -89,11 +89,12 @@ final class ArchiveRoutes {
                         parts.stream().map(Archive.OutputPart::blob).toList()));
         Lifecycle lifecycle = run.lifecycle();
         boolean isSealing = lifecycle.phase().isTerminal()
+                && !lifecycle.hasFailure()
                 && lifecycle.recomputesOutputs()
                 && run.getOutputTick() < run.getCommittedTick();
         boolean isReady = reason.isEmpty() && !isSealing;
         if (!isReady && !lifecycle.recomputesOutputs()) {
-            throw new FailedDependencyResponse(reason + ", and the outputs of a failed run are not recomputed");
+            throw new FailedDependencyResponse(reason + ", and the outputs of a run with suspect ticks are not recomputed");
         }
         if (!isReady) {
             state.getRecomputations(run, Submission.Goal.OUTPUTS).forEach(ArchiveRoutes::checkNotFailed);
@@ -107,6 +108,13 @@ final class ArchiveRoutes {
                     + (isReady
                             ? ", if they had any, and they cannot be recomputed now"
                             : ", which are being recomputed");
+        }
+        OutputCoverage.TickRange unsealed = OutputCoverage.findUnsealedEnd(run).orElse(null);
+        if (isReady && end == null && unsealed != null && ensureRecomputation(state, run, unsealed)) {
+            // Otherwise the stored rows are served, and outputTick tells where they end.
+            isReady = false;
+            reason = "The run failed before it stored the output rows of the ticks " + unsealed.firstTick() + ".."
+                    + unsealed.lastTick() + ", which are being recomputed";
         }
         return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
     }

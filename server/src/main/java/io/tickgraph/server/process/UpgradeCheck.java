@@ -43,6 +43,7 @@ public final class UpgradeCheck {
         var runIds = new ArrayList<Long>();
         for (RunRecord run : state.runs()) {
             if (!run.isInternal()
+                    && !run.lifecycle().hasFailure()
                     && run.lifecycle().recomputesOutputs()
                     && run.getOutputTick() < run.getCommittedTick()
                     && usesCorrectedRule(state, run)) {

@@ -1,5 +1,7 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.engine.scenario.Scenario;
+import java.util.function.UnaryOperator;
 import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -44,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredDataRoutesTest {
     private static final String GRAPHS = "/api/v1/graphs";
     private static final int LAST_TICK = 20;
+    private static final RunChange SEAL_WITHOUT_PARTS = new RunChange.SealOutputs(6, LAST_TICK, List.of());
     private static final String EPIDEMIC_SCENARIO = """
             ticks = 100000000
             [model]
@@ -105,6 +108,7 @@ class StoredDataRoutesTest {
     void withholdsOutputsWithAGap() throws Exception {
         long runId = startPausedRun(4);
         RunRecord run = api.getCommitLog().getLocalState().findRun(runId).orElseThrow();
+        int committedTick = run.getCommittedTick();
         String outputs = "/api/v1/runs/" + runId + "/outputs";
         assertTrue(api.assertStatus(200, "GET", outputs).path("ready").asBoolean());
         var blobs = RunSpecs.createGraphRecord(generateGraph(5)).shards();
@@ -115,7 +119,7 @@ class StoredDataRoutesTest {
                 List.of(
                         new RunChange.SealOutputs(0, 1, List.of()),
                         new RunChange.SealOutputs(2, 3, blobs),
-                        new RunChange.Fail("failed"))));
+                        new RunChange.ReportFault(committedTick, "differs", 0))));
         JsonNode error = api.assertStatus(424, "GET", outputs);
         assertTrue(error.toString().contains("do not cover each of the ticks 0..3"), error::toString);
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
@@ -163,34 +167,50 @@ class StoredDataRoutesTest {
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void recomputesTicksAfterLastPartOfAnEarlierRelease(boolean isRecomputable) throws Exception {
-        long sourceId = submitRun(isRecomputable ? 8 : 9, EPIDEMIC_SCENARIO);
-        String run = "/api/v1/runs/" + sourceId;
-        api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= LAST_TICK);
-        api.assertStatus(200, "POST", run + "/pause");
-        api.waitUntil(
-                "GET", run + "/outputs", status -> status.path("output_tick").asInt() >= LAST_TICK);
-        long runId = storeRunWithoutLastParts(sourceId, isRecomputable);
-        JsonNode outputs = api.waitUntil(
-                "GET",
-                "/api/v1/runs/" + runId + "/outputs",
-                status -> status.path("ready").asBoolean());
-        assertEquals(
-                isRecomputable ? LAST_TICK : 5,
-                outputs.path("parts").findValues("last_tick").getLast().asInt());
-        assertEquals(isRecomputable, !outputs.path("reason").asText().contains("ticks 6..20"), outputs::toString);
-        if (!isRecomputable) {
-            int lastTick =
-                    outputs.path("parts").findValues("last_tick").getLast().asInt();
-            expectFailure(
-                    AssertionError.class,
-                    "The failed run lacks rows",
-                    () -> assertEquals(LAST_TICK, lastTick, "The failed run lacks rows"));
+    @ParameterizedTest(name = "hasFailure={0}")
+    @ValueSource(booleans = {false, true})
+    void recomputesTicksAfterLastPartOfAnEarlierRelease(boolean hasFailure) throws Exception {
+        long runId = storeRunWithoutLastParts(
+                UnaryOperator.identity(),
+                SEAL_WITHOUT_PARTS,
+                new RunChange.Complete(),
+                hasFailure ? new RunChange.Fail("failed") : new RunChange.Retire());
+        assertHasAllRows(readOutputsAndDeleteRun(runId));
+    }
+
+    @Test
+    void recomputesUnsealedRowsOfAFailedRun() throws Exception {
+        long runId = storeRunWithoutLastParts(UnaryOperator.identity(), new RunChange.Fail("failed"));
+        assertHasAllRows(readOutputsAndDeleteRun(runId));
+    }
+
+    @Test
+    void servesSealedRowsOfAFailedRunThatCannotBeRecomputed() throws Exception {
+        long runId = storeRunWithoutLastParts(StoredDataRoutesTest::addCorrectedRule, new RunChange.Fail("failed"));
+        assertEquals(5, readOutputsAndDeleteRun(runId).path("output_tick").asInt());
+    }
+
+    @Test
+    void recomputesTicksAfterLastPartOfARunWithACorrectedRule() throws Exception {
+        JsonNode outputs = readOutputsAndDeleteRun(storeRunWithoutLastParts(
+                StoredDataRoutesTest::addCorrectedRule,
+                SEAL_WITHOUT_PARTS,
+                new RunChange.Complete(),
+                new RunChange.Retire()));
+        assertNamesUnverifiedTicks(outputs);
+        expectFailure(AssertionError.class, "The run lacks rows", () -> assertHasAllRows(outputs));
+    }
+
+    @Test
+    void servesStoredRowsWhileTheirRecomputationCannotStart() throws Exception {
+        long runId = storeRunWithoutLastParts(
+                UnaryOperator.identity(), SEAL_WITHOUT_PARTS, new RunChange.Complete(), new RunChange.Retire());
+        applyCommand(new Command.SetDrained("worker", true));
+        try {
+            assertNamesUnverifiedTicks(readOutputsAndDeleteRun(runId));
+        } finally {
+            applyCommand(new Command.SetDrained("worker", false));
         }
-        api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
-        api.assertStatus(204, "DELETE", run);
     }
 
     @Test
@@ -203,8 +223,46 @@ class StoredDataRoutesTest {
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
     }
 
+    private static JsonNode readOutputsAndDeleteRun(long runId) throws Exception {
+        String run = "/api/v1/runs/" + runId;
+        JsonNode outputs = api.waitUntil(
+                "GET", run + "/outputs", status -> status.path("ready").asBoolean());
+        api.assertStatus(204, "DELETE", run);
+        return outputs;
+    }
+
+    private static int getLastPartTick(JsonNode outputs) {
+        return outputs.path("parts").findValues("last_tick").getLast().asInt();
+    }
+
+    private static void assertHasAllRows(JsonNode outputs) {
+        assertEquals(LAST_TICK, getLastPartTick(outputs), "The run lacks rows");
+        assertEquals(LAST_TICK, outputs.path("output_tick").asInt());
+        assertEquals("", outputs.path("reason").asText());
+    }
+
+    private static void assertNamesUnverifiedTicks(JsonNode outputs) {
+        assertEquals(5, getLastPartTick(outputs));
+        assertTrue(outputs.path("reason").asText().contains("ticks 6..20"), outputs::toString);
+    }
+
+    /** Release 0.1.0 selected the people of overlapping {@code fraction} seeds by another rule. */
+    private static String addCorrectedRule(String scenarioJson) {
+        return Scenario.parseJson(scenarioJson)
+                .withOverrides(List.of("model.seeds=[{state='S', fraction=0.9}, {state='I', fraction=0.5}]"))
+                .toJson()
+                .replaceFirst("\"format_version\":\\d", "\"format_version\":1");
+    }
+
     /** Stores the first ticks of a run as format version 3 could leave it: without a snapshot, and without parts after tick 5. */
-    private static long storeRunWithoutLastParts(long sourceId, boolean isRecomputable) throws Exception {
+    private static long storeRunWithoutLastParts(UnaryOperator<String> changeScenario, RunChange... lastChanges)
+            throws Exception {
+        long sourceId = submitRun(8, EPIDEMIC_SCENARIO);
+        String run = "/api/v1/runs/" + sourceId;
+        api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= LAST_TICK);
+        api.assertStatus(200, "POST", run + "/pause");
+        api.waitUntil(
+                "GET", run + "/outputs", status -> status.path("output_tick").asInt() >= LAST_TICK);
         var ticks = new ArrayList<TickSummary>();
         for (JsonNode node : api.assertStatus(200, "GET", "/api/v1/runs/" + sourceId + "/ticks?to=" + LAST_TICK)) {
             CommittedTick tick = ApiJson.MAPPER.treeToValue(node, CommittedTick.class);
@@ -221,7 +279,7 @@ class StoredDataRoutesTest {
                 .getSpec();
         var spec = new RunSpec(
                 source.graphId(),
-                source.scenarioJson().replace("\"format_version\":4", "\"format_version\":3"),
+                changeScenario.apply(source.scenarioJson().replace("\"format_version\":4", "\"format_version\":3")),
                 Optional.empty(),
                 source.globalPlan(),
                 LAST_TICK,
@@ -230,24 +288,17 @@ class StoredDataRoutesTest {
                 source.stateBytes(),
                 source.memoryBytes(),
                 Optional.empty());
+        var changes = new ArrayList<RunChange>(List.of(
+                new RunChange.Commit(
+                        ticks, new Frontier(LAST_TICK, new long[0], List.of(), 0, 0, LAST_TICK), TickTimings.ZERO),
+                new RunChange.SealOutputs(0, 5, List.of(ApiJson.MAPPER.treeToValue(part, BlobRef.class)))));
+        changes.addAll(List.of(lastChanges));
         long runId = api.getCommitLog().getLocalState().nextRunId();
         applyCommand(new Command.Batch(List.of(
                 new Command.SubmitRun("copy-" + runId, 0, spec, 1, Optional.empty()),
                 new Command.AdmitRun(runId, List.of()),
-                new Command.UpdateRun(
-                        runId,
-                        0,
-                        1,
-                        List.of(
-                                new RunChange.Commit(
-                                        ticks,
-                                        new Frontier(LAST_TICK, new long[0], List.of(), 0, 0, LAST_TICK),
-                                        TickTimings.ZERO),
-                                new RunChange.SealOutputs(
-                                        0, 5, List.of(ApiJson.MAPPER.treeToValue(part, BlobRef.class))),
-                                new RunChange.SealOutputs(6, LAST_TICK, List.of()),
-                                new RunChange.Complete(),
-                                isRecomputable ? new RunChange.Retire() : new RunChange.Fail("failed"))))));
+                new Command.UpdateRun(runId, 0, 1, changes),
+                new Command.DeleteRun(sourceId))));
         return runId;
     }
 
@@ -267,7 +318,7 @@ class StoredDataRoutesTest {
         api.waitUntil(
                 "GET",
                 "/api/v1/runs/" + runId,
-                status -> status.path("committed_tick").asInt() >= 3);
+                status -> status.path("committed_tick").asInt() >= 4);
         api.assertStatus(200, "POST", "/api/v1/runs/" + runId + "/pause");
         return runId;
     }
