@@ -6,22 +6,30 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.raft.StoredState;
+import io.tickgraph.storage.BlobFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses an upgrade that would lose output rows. Rows that are in no output part can be obtained only by executing their
- * ticks again, which this release cannot do for a run with a corrected rule.
+ * Refuses an upgrade that would lose output rows or snapshots. Those that are not stored can be obtained only by executing
+ * their ticks again, which this release cannot do for a run with a corrected rule.
  */
 public final class UpgradeCheck {
+    private static final String LOST_SNAPSHOTS_VARIABLE = "TICKGRAPH_ACCEPT_LOST_SNAPSHOTS";
+
     private UpgradeCheck() {}
 
     /** Must precede the start of the commit log, after which the earlier release cannot open it. */
@@ -34,6 +42,9 @@ public final class UpgradeCheck {
             for (Path directory : memberDirectories.toList()) {
                 for (ClusterState state : readEarlierState(directory, clusterId)) {
                     checkState(state);
+                    if (!"1".equals(System.getenv(LOST_SNAPSHOTS_VARIABLE))) {
+                        checkSnapshots(state, DataDirectory.getStorePath(dataDirectory));
+                    }
                 }
             }
         }
@@ -60,6 +71,63 @@ public final class UpgradeCheck {
         }
     }
 
+    /** Checks the final snapshots of completed runs, which an earlier release may have evicted, and {@code snapshot_ticks}. */
+    static void checkSnapshots(ClusterState state, Path storeDirectory) {
+        var ticksByRun = new TreeMap<Long, List<Integer>>();
+        Consumer<RunRecord> checkRun = run -> {
+            List<Integer> ticks = listMissingSnapshotTicks(run);
+            if (!ticks.isEmpty() && usesCorrectedRule(run.getSpec(), parseManifest(state, run))) {
+                ticksByRun.put(run.id(), ticks);
+            }
+        };
+        state.runs().forEach(checkRun);
+        for (RunCatalog.Page page : state.catalog().pages()) {
+            readPage(state.catalog(), page, storeDirectory).forEach(checkRun);
+        }
+        if (!ticksByRun.isEmpty()) {
+            throw new InvalidInputException("Cannot upgrade without losing the snapshots " + ticksByRun
+                    + " (RUN=[TICK]), which are not stored, and whose runs use a rule that has since been corrected, or a "
+                    + "model jar. Nothing was changed. Start the earlier release again, execute 'tickgraph export RUN "
+                    + "--tick TICK --output FILE' for each, which recomputes and stores it, and repeat the upgrade. To "
+                    + "upgrade without those that remain, set the environment variable " + LOST_SNAPSHOTS_VARIABLE
+                    + "=1 for every coordinator");
+        }
+    }
+
+    private static List<Integer> listMissingSnapshotTicks(RunRecord run) {
+        RunSpec spec = run.getSpec();
+        var ticks = new TreeSet<>(spec.snapshotTicks());
+        if (run.lifecycle().phase() == RunState.COMPLETED) {
+            ticks.add(spec.finalTick());
+        }
+        return ticks.stream()
+                .filter(tick -> !run.isInternal() && tick > spec.getForkTick() && tick <= run.getLastTrustedTick())
+                .filter(tick -> run.archive().findSnapshot(tick).isEmpty())
+                .toList();
+    }
+
+    /** Returns nothing for a missing or damaged copy. The other coordinators check theirs. */
+    private static List<RunRecord> readPage(RunCatalog catalog, RunCatalog.Page page, Path storeDirectory) {
+        Path file = storeDirectory.resolve(BlobFiles.getPath(page.blob()));
+        try {
+            return catalog.decodePage(Files.readAllBytes(file)).stream()
+                    .filter(run -> page.containsRun(run.id()))
+                    .toList();
+        } catch (IOException | RuntimeException exception) {
+            logUncheckedPath(file, exception);
+            return List.of();
+        }
+    }
+
+    private static void logUncheckedPath(Path path, Exception cause) {
+        LoggerFactory.getLogger(UpgradeCheck.class).warn("Cannot check {} for an upgrade: {}", path, cause.toString());
+    }
+
+    private static GraphManifest parseManifest(ClusterState state, RunRecord run) {
+        return GraphManifest.parseJson(
+                state.findGraph(run.getSpec().graphId()).orElseThrow().manifestJson());
+    }
+
     /** Returns nothing for a log that this release has written to, or a damaged one, which the commit log reports. */
     private static List<ClusterState> readEarlierState(Path memberDirectory, long clusterId) {
         try {
@@ -71,16 +139,14 @@ public final class UpgradeCheck {
                     .stream()
                     .toList();
         } catch (IOException | RuntimeException exception) {
-            LoggerFactory.getLogger(UpgradeCheck.class)
-                    .warn("Cannot check {} for an upgrade: {}", memberDirectory, exception.toString());
+            logUncheckedPath(memberDirectory, exception);
             return List.of();
         }
     }
 
     /** Considers the scenarios of the ticks whose rows are in no output part. */
     private static boolean usesCorrectedRule(ClusterState state, RunRecord run) {
-        GraphManifest graph = GraphManifest.parseJson(
-                state.findGraph(run.getSpec().graphId()).orElseThrow().manifestJson());
+        GraphManifest graph = parseManifest(state, run);
         for (RunSpec spec : run.getSpec().getSpecAt(run.getCommittedTick()).listLineage()) {
             if (usesCorrectedRule(spec, graph)) {
                 return true;

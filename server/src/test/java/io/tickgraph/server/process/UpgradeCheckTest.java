@@ -9,21 +9,27 @@ import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.RunSpecs;
+import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +77,50 @@ class UpgradeCheckTest {
 
         applyChange(new RunChange.SealOutputs(0, 0, List.of()));
         assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
+    }
+
+    @Test
+    void refusesEvictedSnapshotOfRunWithCorrectedRule() throws IOException {
+        completeRun(CORRECTED_SETTING);
+        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+        applyCommand(new Command.DropSnapshot(1, 10));
+        assertRefusesFinalSnapshot();
+
+        byte[] page = RunCatalog.encodePage(state.sequence(), state.runs());
+        BlobRef blob = BlobFiles.computeReference(page);
+        Path file = directory.resolve(BlobFiles.getPath(blob));
+        Files.createDirectories(file.getParent());
+        Files.write(file, page);
+        applyCommand(new Command.StoreRuns(state.sequence(), blob, Set.of(1L)));
+        assertTrue(state.runs().isEmpty());
+        assertRefusesFinalSnapshot();
+    }
+
+    @Test
+    void acceptsEvictedSnapshotThatCanBeRecomputed() throws IOException {
+        completeRun("");
+        applyCommand(new Command.DropSnapshot(1, 10));
+        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+    }
+
+    private void assertRefusesFinalSnapshot() {
+        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkSnapshots(state, directory));
+        assertTrue(error.toString().contains("snapshots {1=[10]}"), error::toString);
+    }
+
+    private void completeRun(String isolationSetting) throws IOException {
+        commitTickWithRows(isolationSetting);
+        var frontier = new Frontier(10, new long[0], List.of(), 0, 0, 0);
+        applyChange(new RunChange.Commit(
+                IntStream.rangeClosed(1, 10)
+                        .mapToObj(tick -> new TickSummary(tick, 0, new long[0], 0, 0, 1))
+                        .toList(),
+                frontier,
+                TickTimings.ZERO));
+        applyChange(new RunChange.SealOutputs(0, 10, List.of()));
+        applyChange(new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of())));
+        applyChange(new RunChange.Complete());
+        applyChange(new RunChange.Retire());
     }
 
     private void commitTickWithRows(String isolationSetting) throws IOException {
