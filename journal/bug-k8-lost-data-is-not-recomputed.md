@@ -2,18 +2,24 @@
 
 **Found by** the earlier work on [lost blobs](lost-blobs.md), which documented it.
 
-**Symptom.** Tests show [a lost snapshot after a corrected rule](bug-k8-snapshot-lost-before-rule-correction.md) and
-[a cancelled run's unsealed rows](bug-k8-cancelled-run-loses-unsealed-rows.md). Reported, but not reproduced: the results of an old jar are unreadable if its `configure` needs a
-missing file. A lost history blob is not restored if its SHA-256 cannot be reproduced and the run has no snapshot at its last
-tick, or if 0.1.0 wrote it across a fork's tick.
+**Symptom.** Three cases remain, besides [a snapshot that only a former rule reproduces](bug-k8-snapshot-lost-before-rule-correction.md):
+
+1. The results of a jar's run of 0.1.0 or 0.2.0 are unreadable while its `configure` needs a file that is missing.
+2. A history blob is not restored after the loss of all copies, on every coordinator and three workers, if its SHA-256 cannot be reproduced and the run has no
+   snapshot at the blob's last tick. The SHA-256 cannot be reproduced if 0.1.0 wrote the blob, or if it has later ticks of a deleted parent.
+3. The outputs of a run with suspect ticks are not recomputed.
 
 **Cause.** A recomputation needs the rules that produced the ticks, and a hash that verifies it.
 
-**Fix.** [The history of a deleted parent, or of 0.1.0](bug-k8-deleted-parents-history.md), is now restored. So are
-[requested snapshots](bug-requested-snapshot-stays-lost.md) and [other ended runs whose recovery failed](bug-failed-repair-is-never-repeated.md).
-A schema that was never stored can come only from the jar, and a corrected rule is no longer in the code. Every coordinator and three workers hold a history blob.
+**Fix.** These are now restored: [the history of a deleted parent, or of 0.1.0](bug-k8-deleted-parents-history.md), [requested
+snapshots](bug-requested-snapshot-stays-lost.md), [the rows of a run with a failure](bug-k8-cancelled-run-loses-unsealed-rows.md), and a blob that 0.1.0 wrote across a
+fork's tick. A recomputation has one scenario, so that blob is replaced in steps: the fork's snapshot verifies the ticks up to it, and the final one the others.
 
-**Test.** `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` checks that a fork without such a hash fails with the
-reason.
+The rest has no fix. In case 1, the names and types of the columns were never stored, and the earlier release needed the file too; with the file restored, or with
+`--execute-jar` on a machine that has it, the results are read. In case 2, the lost blob was the only record of the committed digests. An unverified recomputation could
+be served in their place, but would be a wrong answer whenever it differs. In case 3, an execution has already differed.
 
-**Cost.** None.
+**Test.** `StoredHistoryTest.restoresHistoryBlobThatCrossesAForkPoint`. `ModelJarTest.recoversSchemaOfStoredJarWithoutTheFileThatItRead` has an expected failure
+for case 1, and `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` shows case 2: the fork fails with the reason.
+
+**Cost.** One recomputation per scenario of such a blob.

@@ -2,8 +2,10 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,25 @@ class CatalogSimulationTest {
             readStoredRuns(ensemble)
                     .forEach(run -> run.listBlobs().outputParts().forEach(blob -> readBlob(ensemble, blob)));
             assertTrue(ensemble.cluster.world.pathCounts.containsKey("recovery: recomputation for OUTPUTS"));
+        }
+    }
+
+    @Test
+    void recordsRequestHashesOfPagesFromAnEarlierFormatVersion() {
+        try (EnsembleSimulation ensemble = createEnsemble(1, Workload.getVariant(1))) {
+            ensemble.submitRuns(RUN_COUNT - 1);
+            List<RunRecord> runs = readStoredRuns(ensemble);
+            for (RunCatalog.Page page : ensemble.getState().catalog().pages()) {
+                ensemble.cluster.commitLog.applyDirectly(new Command.IndexPage(page.blob(), Set.of()));
+            }
+            assertTrue(ensemble.getState().catalog().pages().stream().allMatch(page -> page.mayContainRequest("new")));
+            ensemble.cluster.world.queue.runUntil(() -> false, 10 * SECOND_NANOS);
+            for (RunRecord run : runs) {
+                RunCatalog.Page page =
+                        ensemble.getState().catalog().findPage(run.id()).orElseThrow();
+                assertTrue(page.mayContainRequest(run.submission().requestId()));
+                assertFalse(page.mayContainRequest("new"));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tickgraph.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -68,9 +70,10 @@ class MissingSnapshotTest {
         }
     }
 
-    @Test
-    void recomputesLostOutputsAlthoughTheLeaderPauses() throws IOException {
-        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void recomputesLostOutputsAlthoughTheLeaderPauses(int seed) throws IOException {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.finishRuns();
             script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
             for (int pauseCount = 0; pauseCount < 3; pauseCount++) {

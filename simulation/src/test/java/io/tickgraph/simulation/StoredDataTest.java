@@ -1,7 +1,6 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -106,7 +105,8 @@ class StoredDataTest {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.runUntil(
                     "the last seal",
-                    () -> script.getRun(1).getOutputTick() == script.getRun(1).getSpec().finalTick());
+                    () -> script.getRun(1).getOutputTick()
+                            == script.getRun(1).getSpec().finalTick());
             script.cluster.checker.isEnabled = false; // It rejects every failed run.
             script.applyChange(new RunChange.Fail("injected"));
             assertTrue(script.getRun(1).lifecycle().hasFailure());
@@ -128,12 +128,9 @@ class StoredDataTest {
                 script.cluster.coordinators.forEach(Host::start);
                 script.runFor(40 * SECOND_NANOS);
             }
-            expectFailure(
-                    AssertionError.class,
-                    "No repair has started",
-                    () -> assertTrue(
-                            script.world.pathCounts.containsKey("recovery: recomputation for OUTPUTS"),
-                            "No repair has started"));
+            assertTrue(
+                    script.world.pathCounts.containsKey("recovery: recomputation for OUTPUTS"),
+                    "No repair has started");
         }
     }
 

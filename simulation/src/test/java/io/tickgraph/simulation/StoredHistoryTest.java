@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.HistoryFile;
+import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.TickHistory;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,45 @@ class StoredHistoryTest {
                 script.cluster.coordinators.forEach(host -> assertIntactCopies(script, host, restoredBlobs));
             }
             assertEquals(expectedTicks, readStoredTicks(script, forkId, forkTick));
+        }
+    }
+
+    /** Format version 1 stored all ticks of a fork in one blob, which cannot be encoded again. */
+    @Test
+    void restoresHistoryBlobThatCrossesAForkPoint() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            storeHistory(script);
+            long forkId = script.forkRun(findInteriorTick(script));
+            script.finishRuns();
+            script.runFor(10 * SECOND_NANOS);
+            RunRecord fork = script.getRun(forkId);
+            int lastTick = fork.getCommittedTick();
+            List<String> expectedTicks = readStoredTicks(script, forkId, lastTick);
+            script.deleteRun();
+
+            var segment = new TickHistory.Segment(forkId, new BlobRef("1".repeat(64), 1), lastTick);
+            var history = new TickHistory(List.of(), List.of(), List.of(segment));
+            var stored = new RunRecord(
+                    forkId,
+                    fork.submission(),
+                    fork.lifecycle(),
+                    fork.ownership(),
+                    new Progress(history, Optional.empty(), List.of(), 0),
+                    fork.archive(),
+                    fork.activity());
+            var page = new BlobRef("2".repeat(64), 1);
+            script.cluster.checker.isEnabled = false; // It rejects the blobs that no process has stored.
+            script.cluster.commitLog.applyDirectly(new Command.Batch(List.of(
+                    new Command.StoreRuns(Long.MAX_VALUE, page, Set.of(forkId)),
+                    new Command.RestoreRuns(page, List.of(stored)))));
+            assertEquals(List.of(segment), script.getRun(forkId).getHistory().storedSegments());
+
+            script.runUntil(
+                    "the restoration",
+                    () -> !script.getRun(forkId).listBlobs().histories().contains(segment.blob()));
+            script.runFor(10 * SECOND_NANOS);
+            assertEquals(expectedTicks, readStoredTicks(script, forkId, lastTick));
+            assertEquals(1, script.cluster.commitLog.getState().runs().size(), "A recomputation remains");
         }
     }
 

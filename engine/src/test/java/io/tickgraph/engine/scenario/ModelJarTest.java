@@ -2,17 +2,26 @@ package io.tickgraph.engine.scenario;
 
 import static io.tickgraph.engine.scenario.ScenarioTest.GRAPH;
 import static io.tickgraph.engine.scenario.ScenarioTest.assertRefused;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +103,46 @@ class ModelJarTest {
         assertEquals(
                 List.of(),
                 ModelLoader.loadModel(scenario, GRAPH, scenario.getModelJar()).correctedRules());
+    }
+
+    /** Releases 0.1.0 and 0.2.0 stored no schema, so reading a run's results configures its jar. */
+    @Test
+    void recoversSchemaOfStoredJarWithoutTheFileThatItRead(@TempDir Path jarDirectory) throws IOException {
+        ModelJars.buildJar(jarDirectory, """
+                package lab;
+                import io.tickgraph.api.*;
+                import java.nio.file.*;
+                public final class Custom implements Model, VertexProgram {
+                    public String getName() { return "custom"; }
+                    public VertexProgram configure(ModelBuilder builder) {
+                        try {
+                            builder.addCounter(Files.readString(Path.of(builder.getParameters().get("file").asString())));
+                        } catch (java.io.IOException exception) {
+                            throw new java.io.UncheckedIOException(exception);
+                        }
+                        return this;
+                    }
+                    public void initialize(Vertex vertex) {}
+                    public void update(Vertex vertex) {}
+                }
+                """);
+        Path file = Files.writeString(jarDirectory.resolve("counter.txt"), "cases");
+        Scenario scenario = Scenario.readFile(
+                Files.writeString(
+                        jarDirectory.resolve("s.toml"), "ticks = 1\n[model]\njar = 'model.jar'\nfile = '" + file + "'"),
+                List.of());
+        Path graphDirectory = jarDirectory.resolve("graph");
+        new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(graphDirectory);
+        GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
+        Executable checkSchema = () -> assertEquals(
+                "cases",
+                ModelLoader.recoverSchema(Scenario.parseJson(scenario.formatInputs()), graph, scenario.getModelJar())
+                        .counters()
+                        .getFirst()
+                        .name());
+        assertDoesNotThrow(checkSchema);
+        Files.delete(file);
+        expectFailure(InvalidInputException.class, "counter.txt", checkSchema);
     }
 
     /** Loads the model as a worker does: from the resolved JSON and the jar's bytes. */

@@ -15,11 +15,9 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -28,12 +26,6 @@ import java.util.stream.Collectors;
  * Every blob stays referenced until it has a replacement, since its holders may return.
  */
 final class ArchiveMaintainer {
-    /** A blob without a live holder for this long is taken as lost. */
-    private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;
-
-    /** Of a longer interval between two checks, this process has observed only this much. */
-    private static final long MAX_CHECK_INTERVAL_NANOS = 2 * SECOND_NANOS;
-
     /** After this time without a page of finished runs, the blobs of the other runs are repaired, and none is deleted. */
     private static final long PAGE_TIMEOUT_NANOS = 10 * SECOND_NANOS;
 
@@ -42,10 +34,7 @@ final class ArchiveMaintainer {
     private final BlobReferences references;
     private final CatalogMaintainer runCatalog;
 
-    /** For how long this process has seen each blob missing. It outlasts pauses and terms of other leaders. */
-    private Map<BlobRef, Long> missingNanosByBlob = Map.of();
-
-    private long lastCheckNanos;
+    private final MissingBlobs missingBlobs;
     private final FailedRecomputations failures = new FailedRecomputations();
     private OptionalLong incompleteSinceNanos = OptionalLong.empty();
     private boolean isReading;
@@ -56,7 +45,7 @@ final class ArchiveMaintainer {
         this.runCatalog = runCatalog;
         this.services = services;
         this.catalog = catalog;
-        lastCheckNanos = services.environment().getNanos();
+        missingBlobs = new MissingBlobs(services, catalog);
     }
 
     void maintainArchives(boolean isLeader) {
@@ -92,24 +81,12 @@ final class ArchiveMaintainer {
                 busyNames,
                 claim -> claim.hasEnded(state),
                 isComplete);
-        updateMissingBlobs(nowNanos);
+        missingBlobs.advanceTime(state, nowNanos);
         state.runs()
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
         deleteObsoleteRecomputations(state, nowNanos);
         state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
-    }
-
-    /** Without any live worker, a missing blob says nothing about its holders. */
-    private void updateMissingBlobs(long nowNanos) {
-        long elapsedNanos = Math.min(nowNanos - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
-        lastCheckNanos = nowNanos;
-        if (!services.directory().getWorkers().isEmpty()) {
-            Map<BlobRef, Long> previous = missingNanosByBlob;
-            missingNanosByBlob = catalog.listMissingBlobs().stream()
-                    .collect(Collectors.toMap(
-                            Function.identity(), blob -> previous.getOrDefault(blob, -elapsedNanos) + elapsedNanos));
-        }
     }
 
     boolean needsRepair(RunBlobs run) {
@@ -215,6 +192,6 @@ final class ArchiveMaintainer {
     }
 
     boolean isLost(BlobRef blob) {
-        return missingNanosByBlob.getOrDefault(blob, 0L) >= LOSS_TIMEOUT_NANOS;
+        return missingBlobs.isLost(blob);
     }
 }

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -56,20 +57,33 @@ final class CatalogMaintainer {
                     .filter(page -> page.countRuns() < page.recordCount() / SPARSE_PAGE_DIVISOR)
                     .findFirst()
                     .ifPresent(page -> restoreRuns(state.catalog(), page, page::containsRun));
+            state.catalog().pages().stream()
+                    .filter(page -> page.requestHashes().isEmpty())
+                    .forEach(page -> indexPage(state.catalog(), page));
         }
+    }
+
+    private void indexPage(RunCatalog catalog, RunCatalog.Page page) {
+        changePage(catalog, page, runs -> new Command.IndexPage(page.blob(), RunCatalog.hashRequestIds(runs)));
     }
 
     /** Does nothing while another change of the catalog is in progress. */
     void restoreRuns(RunCatalog catalog, RunCatalog.Page page, Predicate<Long> runIdFilter) {
+        changePage(
+                catalog,
+                page,
+                runs -> new Command.RestoreRuns(
+                        page.blob(),
+                        runs.stream().filter(run -> runIdFilter.test(run.id())).toList()));
+    }
+
+    private void changePage(
+            RunCatalog catalog, RunCatalog.Page page, Function<List<RunRecord>, Command> createCommand) {
         if (!isBusy && blobs.containsBlob(page.blob())) {
             isBusy = true;
             blobs.readBlob(
                     page.blob(),
-                    content -> CommandParts.splitCommand(new Command.RestoreRuns(
-                            page.blob(),
-                            catalog.decodePage(content).stream()
-                                    .filter(run -> runIdFilter.test(run.id()))
-                                    .toList())),
+                    content -> CommandParts.splitCommand(createCommand.apply(catalog.decodePage(content))),
                     commands -> proposeCommands(commands.orElse(List.of())));
         }
     }

@@ -190,7 +190,7 @@ final class HistoryMaintainer {
                     result -> finishRun(
                             run,
                             result.map(blob -> new Command.ReplaceHistoryBlob(
-                                    segment.blob(), new TickHistory.Segment(target.id(), blob, lastTick)))));
+                                    segment.blob(), new TickHistory.Segment(target.id(), blob, lastTick), firstTick))));
         } else {
             finishRun(run, skipComparison(state, run, target, segment));
         }

@@ -43,16 +43,16 @@ final class HistoryRestoration {
         boolean restoresSharedBlobs = !run.isInternal() && !run.isAwaitingSnapshot();
         int firstTick = 0;
         for (TickHistory.Segment segment : run.getHistory().storedSegments()) {
-            int lastTick = segment.lastTick();
+            // Format version 1 stored the ticks of several scenarios in one blob.
+            int lastTick = run.getSpec().limitToScenario(firstTick, segment.lastTick());
             if (isLost.test(segment.blob())
                     && (segment.runId() == run.id() || (restoresSharedBlobs && isDeleted(state, segment.runId())))
                     && !run.lifecycle().isSuspect(lastTick)
-                    && run.getSpec().limitToScenario(firstTick, lastTick) == lastTick
                     && streamAttempts(state, run, lastTick).noneMatch(HistoryRestoration::hasFailedTwice)) {
                 var purpose = new Submission.Recomputation(run.id(), Submission.Goal.HISTORY, firstTick);
                 return Optional.of(new Command.Recompute(purpose, lastTick));
             }
-            firstTick = lastTick + 1;
+            firstTick = segment.lastTick() + 1;
         }
         return Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * @param auditLog the most recent entries, oldest first
  * @param workers ascending by name; empty before format version 4. See {@link WorkerRegistry}
  * @param partialCommands the least recently extended first
+ * @param missingSecondsByBlob for how long leaders have seen blobs without a live holder, rounded down; the keys are the
+ *     hash codes of their SHA-256 strings
  */
 public record ClusterState(
         long sequence,
@@ -32,9 +35,22 @@ public record ClusterState(
         RunCatalog catalog,
         List<AuditEntry> auditLog,
         List<WorkerRecord> workers,
-        List<PartialCommand> partialCommands) {
+        List<PartialCommand> partialCommands,
+        Map<Integer, Integer> missingSecondsByBlob) {
     public static final ClusterState INITIAL = new ClusterState(
-            0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of(), List.of(), List.of());
+            0,
+            0,
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            RunCatalog.EMPTY,
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
 
     /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -217,6 +233,10 @@ public record ClusterState(
         return copyWith(copy -> copy.partialCommands = value);
     }
 
+    ClusterState withMissingBlobs(Map<Integer, Integer> value) {
+        return copyWith(copy -> copy.missingSecondsByBlob = value);
+    }
+
     /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
     ClusterState advanceFences(List<FenceKey> keys) {
         if (isVersionOne()) {
@@ -258,7 +278,8 @@ public record ClusterState(
                 copy.catalog,
                 copy.auditLog,
                 copy.workers,
-                copy.partialCommands);
+                copy.partialCommands,
+                copy.missingSecondsByBlob);
     }
 
     /** A mutable copy of the components. */
@@ -275,6 +296,7 @@ public record ClusterState(
         List<AuditEntry> auditLog;
         List<WorkerRecord> workers;
         List<PartialCommand> partialCommands;
+        Map<Integer, Integer> missingSecondsByBlob;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -289,6 +311,7 @@ public record ClusterState(
             auditLog = state.auditLog;
             workers = state.workers;
             partialCommands = state.partialCommands;
+            missingSecondsByBlob = state.missingSecondsByBlob;
         }
     }
 }

@@ -67,6 +67,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.ReplaceHistoryBlob replace -> Offloading.replaceHistoryBlob(state, replace);
             case Command.AddPart part -> CommandParts.addPart(state, part, ClusterStateMachine::applyCommand);
             case Command.StoreRuns store -> Offloading.storeRuns(state, store);
+            case Command.IndexPage index -> Offloading.indexPage(state, index);
+            case Command.SetMissingBlobs missing -> state.withMissingBlobs(missing.missingSecondsByBlob());
             case Command.RestoreRuns restore -> Offloading.restoreRuns(state, restore);
             case Command.Batch(List<Command> commands) -> applyCommands(state, commands);
             case Command.SetDrained drain ->

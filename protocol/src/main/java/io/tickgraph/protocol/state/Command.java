@@ -4,6 +4,7 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.StoredTag;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -127,9 +128,13 @@ public sealed interface Command {
         }
     }
 
-    /** Makes the runs in the commit log read from {@code replacement} those ticks of {@code lostBlob} that it has. */
+    /**
+     * Makes the runs in the commit log read from {@code replacement} those ticks of {@code lostBlob} that it has.
+     *
+     * @param firstTick the first tick of {@code replacement}
+     */
     @StoredTag(0x6e41b7d3)
-    record ReplaceHistoryBlob(BlobRef lostBlob, TickHistory.Segment replacement) implements Command {}
+    record ReplaceHistoryBlob(BlobRef lostBlob, TickHistory.Segment replacement, int firstTick) implements Command {}
 
     /** Carries a part of a larger command; see {@link CommandParts}. */
     @StoredTag(0x19c8f25a)
@@ -138,6 +143,14 @@ public sealed interface Command {
     /** Replaces by a durable page of the {@link RunCatalog} those runs that are unchanged since {@code readSequence}. */
     @StoredTag(5)
     record StoreRuns(long readSequence, BlobRef blob, Set<Long> runIds) implements Command {}
+
+    /** Records the {@link RunCatalog.Page#requestHashes} of a page that an earlier format version stored. */
+    @StoredTag(0x4f2a86d1)
+    record IndexPage(BlobRef blob, Set<Integer> requestHashes) implements Command {}
+
+    /** Replaces {@link ClusterState#missingSecondsByBlob}. */
+    @StoredTag(0x71d05c3e)
+    record SetMissingBlobs(Map<Integer, Integer> missingSecondsByBlob) implements Command {}
 
     /** Moves {@code runs} back into the commit log, if the page {@code blob} still has their current records. */
     @StoredTag(6)

@@ -1,7 +1,9 @@
 package io.tickgraph.protocol.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -16,21 +18,35 @@ final class Offloading {
     }
 
     static ClusterState replaceHistoryBlob(ClusterState original, Command.ReplaceHistoryBlob command) {
-        TickHistory.Segment replacement = command.replacement();
         ClusterState state = original;
         for (RunRecord run : original.runs()) {
             TickHistory history = run.getHistory();
-            List<TickHistory.Segment> segments = history.storedSegments().stream()
-                    .map(segment -> segment.blob().equals(command.lostBlob())
-                                    && segment.lastTick() <= replacement.lastTick()
-                            ? new TickHistory.Segment(replacement.runId(), replacement.blob(), segment.lastTick())
-                            : segment)
-                    .toList();
+            List<TickHistory.Segment> segments = replaceSegments(run, command);
             if (!segments.equals(history.storedSegments())) {
                 state = state.putRun(run.withHistory(new TickHistory(history.chunks(), history.tail(), segments)));
             }
         }
         return state;
+    }
+
+    /** A segment that crosses a fork point is replaced in several steps, each of which ends at such a point or with it. */
+    private static List<TickHistory.Segment> replaceSegments(RunRecord run, Command.ReplaceHistoryBlob command) {
+        TickHistory.Segment replacement = command.replacement();
+        var segments = new ArrayList<TickHistory.Segment>();
+        for (TickHistory.Segment segment : run.getHistory().storedSegments()) {
+            int firstTick = segments.isEmpty() ? 0 : segments.getLast().lastTick() + 1;
+            int lastTick = run.getSpec().limitToScenario(firstTick, segment.lastTick());
+            boolean isReplaced = segment.blob().equals(command.lostBlob())
+                    && firstTick == command.firstTick()
+                    && lastTick <= replacement.lastTick();
+            if (isReplaced) {
+                segments.add(new TickHistory.Segment(replacement.runId(), replacement.blob(), lastTick));
+            }
+            if (!isReplaced || lastTick < segment.lastTick()) {
+                segments.add(segment);
+            }
+        }
+        return segments;
     }
 
     /** Fences the request ids, because the state machine no longer recognizes a repeated submission. */
@@ -48,7 +64,8 @@ final class Offloading {
                         command.blob(),
                         command.runIds().size(),
                         storedRuns.getFirst().id(),
-                        Map.of())
+                        Map.of(),
+                        state.isBeforeVersionFour() ? Set.of() : RunCatalog.hashRequestIds(storedRuns))
                 .setMembership(storedRuns, true);
         return state.withRuns(state.runs().stream().filter(isStored.negate()).toList())
                 .withCatalog(
@@ -59,6 +76,14 @@ final class Offloading {
                                         .map(run -> FenceKey.forRequest(
                                                 run.submission().requestId())))
                         .toList());
+    }
+
+    static ClusterState indexPage(ClusterState state, Command.IndexPage command) {
+        return state.withCatalog(state.catalog()
+                .withPages(state.catalog().pages().stream()
+                        .map(page -> page.blob().equals(command.blob())
+                                ? page.withRequestHashes(command.requestHashes())
+                                : page)));
     }
 
     static ClusterState restoreRuns(ClusterState original, Command.RestoreRuns command) {

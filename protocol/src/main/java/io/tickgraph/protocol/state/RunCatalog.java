@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +20,9 @@ public record RunCatalog(List<Page> pages, List<SuspectTick> suspectTicks) {
     static final RunCatalog EMPTY = new RunCatalog(List.of(), List.of());
     private static final VersionedCodec<PageFile> CODEC = new VersionedCodec<>(PageFile.class);
 
+    /** A hash of 20 bits takes 3 bytes of the state. One of 4,096 other request ids has a hash of a full page. */
+    private static final int REQUEST_HASH_MASK = (1 << 20) - 1;
+
     /** {@code readSequence} makes the blob differ from every earlier page, which may be being collected. */
     record PageFile(long readSequence, List<RunRecord> runs) {}
 
@@ -25,8 +30,23 @@ public record RunCatalog(List<Page> pages, List<SuspectTick> suspectTicks) {
      * A blob with {@code recordCount} records.
      *
      * @param idOffsetsByGraph the runs whose record is current, as offsets from {@code firstRunId}; no set is empty
+     * @param requestHashes the hashes of those runs' request ids, and possibly others; empty if they are not yet known
      */
-    public record Page(BlobRef blob, int recordCount, long firstRunId, Map<String, BitSet> idOffsetsByGraph) {
+    public record Page(
+            BlobRef blob,
+            int recordCount,
+            long firstRunId,
+            Map<String, BitSet> idOffsetsByGraph,
+            Set<Integer> requestHashes) {
+        /** Returns false only if no run of this page has {@code requestId}, so that the blob need not be available. */
+        public boolean mayContainRequest(String requestId) {
+            return requestHashes.isEmpty() || requestHashes.contains(hashRequestId(requestId));
+        }
+
+        Page withRequestHashes(Set<Integer> hashes) {
+            return new Page(blob, recordCount, firstRunId, idOffsetsByGraph, hashes);
+        }
+
         public boolean containsRun(long runId) {
             long offset = runId - firstRunId;
             return offset >= 0
@@ -48,8 +68,18 @@ public record RunCatalog(List<Page> pages, List<SuspectTick> suspectTicks) {
                         .set(Math.toIntExact(run.id() - firstRunId), isMember);
             }
             offsets.values().removeIf(BitSet::isEmpty);
-            return new Page(blob, recordCount, firstRunId, offsets);
+            return new Page(blob, recordCount, firstRunId, offsets, requestHashes);
         }
+    }
+
+    public static Set<Integer> hashRequestIds(List<RunRecord> runs) {
+        return runs.stream()
+                .map(run -> hashRequestId(run.submission().requestId()))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static int hashRequestId(String requestId) {
+        return requestId.hashCode() & REQUEST_HASH_MASK;
     }
 
     public static byte[] encodePage(long readSequence, List<RunRecord> runs) {

@@ -86,7 +86,9 @@ public record RunRecord(
 
     /** Returns whether a recomputation can be relied on to restore any committed state. */
     public boolean isReproducible() {
-        return !lifecycle.hasFailure() && lifecycle.recomputesOutputs() && getSpec().isReproducible();
+        return !lifecycle.hasFailure()
+                && lifecycle.recomputesOutputs()
+                && getSpec().isReproducible();
     }
 
     /** Returns the committed {@code snapshot_ticks} that a retired run has executed itself, if it can recompute them. */

@@ -94,7 +94,8 @@ final class ArchiveRoutes {
                 && run.getOutputTick() < run.getCommittedTick();
         boolean isReady = reason.isEmpty() && !isSealing;
         if (!isReady && !lifecycle.recomputesOutputs()) {
-            throw new FailedDependencyResponse(reason + ", and the outputs of a run with suspect ticks are not recomputed");
+            throw new FailedDependencyResponse(
+                    reason + ", and the outputs of a run with suspect ticks are not recomputed");
         }
         if (!isReady) {
             state.getRecomputations(run, Submission.Goal.OUTPUTS).forEach(ArchiveRoutes::checkNotFailed);

@@ -8,12 +8,16 @@ import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.MappedFile;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +68,7 @@ final class RunRepository {
 
     Optional<RunRecord> findRunByRequest(ClusterState state, String requestId) {
         return state.findRunByRequest(requestId)
-                .or(() -> streamCatalog(state.catalog())
+                .or(() -> streamCatalog(state.catalog(), page -> page.mayContainRequest(requestId))
                         .filter(status -> status.requestId().equals(requestId))
                         .findFirst()
                         .map(status -> requireRun(state, status.runId())));
@@ -73,7 +77,7 @@ final class RunRepository {
     /** Returns the statuses of all runs, ascending by id. {@code describeRun} is applied to those in the commit log. */
     List<RunStatus> listStatuses(ClusterState state, Function<RunRecord, RunStatus> describeRun) {
         return Stream.concat(
-                        streamCatalog(state.catalog()),
+                        streamCatalog(state.catalog(), _ -> true),
                         state.runs().stream().filter(run -> !run.isInternal()).map(describeRun))
                 .sorted(Comparator.comparingLong(RunStatus::runId))
                 .toList();
@@ -117,9 +121,9 @@ final class RunRepository {
         }
     }
 
-    private Stream<RunStatus> streamCatalog(RunCatalog catalog) {
+    private Stream<RunStatus> streamCatalog(RunCatalog catalog, Predicate<RunCatalog.Page> pageFilter) {
         evictObsoletePages(catalog);
-        return catalog.pages().stream().flatMap(page -> {
+        return catalog.pages().stream().filter(pageFilter).flatMap(page -> {
             var version = new PageVersion(catalog, page);
             List<RunStatus> statuses = statusesByPage.get(version);
             if (statuses == null) {
@@ -146,22 +150,24 @@ final class RunRepository {
         if (decoded != null && decoded.version().equals(new PageVersion(catalog, page))) {
             return decoded.runs();
         }
-        synchronized (decodingMonitor) {
-            return decodePage(catalog, page);
+        // A page that is slow to fetch must not delay the requests for the others.
+        try (MappedFile file = blobs.openBlob(page.blob())) {
+            synchronized (decodingMonitor) {
+                return decodePage(catalog, page, file);
+            }
+        } catch (FailedDependencyResponse | IOException exception) {
+            // The page may have been dissolved and collected since the state was read.
+            throw new ServiceUnavailableResponse("Cannot read the finished runs: " + exception.getMessage());
         }
     }
 
-    private List<RunRecord> decodePage(RunCatalog catalog, RunCatalog.Page page) {
+    private List<RunRecord> decodePage(RunCatalog catalog, RunCatalog.Page page, MappedFile file) {
         var version = new PageVersion(catalog, page);
         DecodedPage decoded = lastPage;
         if (decoded == null || !decoded.version().equals(version)) {
             evictObsoletePages(catalog);
-            try {
-                decoded = new DecodedPage(version, catalog.decodePage(blobs.readBlob(page.blob())));
-            } catch (FailedDependencyResponse exception) {
-                // The page may have been dissolved and collected since the state was read.
-                throw new ServiceUnavailableResponse("Cannot read the finished runs: " + exception.getMessage());
-            }
+            decoded = new DecodedPage(
+                    version, catalog.decodePage(file.getSegment().toArray(ValueLayout.JAVA_BYTE)));
             lastPage = decoded;
         }
         return decoded.runs();

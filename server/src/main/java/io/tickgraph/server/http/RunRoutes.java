@@ -110,10 +110,13 @@ final class RunRoutes {
                 .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
                 .writeValuesAsArray(
                         context.contentType(ContentType.APPLICATION_JSON).outputStream());
+        int nextTick = fromTick;
         for (TickHistory.Segment segment : segments) {
-            for (TickSummary summary : readSegment(segment).getRange(fromTick, segment.lastTick())) {
+            // A blob may also have the ticks of the previous segment, which has replaced them.
+            for (TickSummary summary : readSegment(segment).getRange(nextTick, segment.lastTick())) {
                 writer.write(describeTick.apply(summary));
             }
+            nextTick = segment.lastTick() + 1;
         }
         for (TickSummary summary : history.getRange(Math.max(0, fromTick), Math.max(-1, lastTick))) {
             writer.write(describeTick.apply(summary));

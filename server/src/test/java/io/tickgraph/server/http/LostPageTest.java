@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.graph.GraphDirectory;
@@ -47,10 +46,8 @@ class LostPageTest {
                     .propose(new Command.StoreRuns(Long.MAX_VALUE, lostPage, Set.of(runId)), result::complete);
             assertTrue(result.join().orElseThrow().catalog().findPage(runId).isPresent());
 
-            expectFailure(
-                    AssertionError.class,
-                    "Cannot read the finished runs",
-                    () -> api.assertStatus(200, "POST", RUNS, createRequest(graphId, "second")));
+            api.assertStatus(200, "POST", RUNS, createRequest(graphId, "second"));
+            api.assertStatus(503, "POST", RUNS, createRequest(graphId, "first"));
         }
     }
 

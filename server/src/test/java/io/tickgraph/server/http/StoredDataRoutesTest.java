@@ -1,13 +1,12 @@
 package io.tickgraph.server.http;
 
-import io.tickgraph.engine.scenario.Scenario;
-import java.util.function.UnaryOperator;
 import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
