@@ -21,7 +21,7 @@ A recomputation under the current rule would be valid up to the last tick whose 
 correction changed nothing, and there a new run of the scenario gives the same export; its `ticks.csv` shows up to which tick. For any other tick, the state is a
 function of the former rule alone. So the only fix would keep every wrong rule executable, which is the earlier release: it reproduces the state from the run's scenario.
 
-**Test.** `UpgradeCheckTest.refusesEvictedSnapshotOfRunWithCorrectedRule`. `EpidemicRulesTest.executesStoredRunWithACorrectedRuleToRecomputeItsSnapshot` is expected
+**Test.** `AdmissionTest.keepsSnapshotsThatThisReleaseMayNotReproduce` and `UpgradeCheckTest.refusesEvictedSnapshotOfRunWithCorrectedRule`. `EpidemicRulesTest.executesStoredRunWithACorrectedRuleToRecomputeItsSnapshot` is expected
 to fail. `CorrectedRulesTest` shows the refused export on a cluster.
 
 **Cost.** The first start after an upgrade reads every page of finished runs. Every jar is assumed to use a corrected rule.
