@@ -30,6 +30,9 @@ final class TrackingEngine implements Engine {
 
     Miscalculation miscalculation = Miscalculation.DIGEST;
 
+    /** Selects the numbers of the programs whose every tick has a wrong first count, as after a bit flip in a parameter. */
+    IntPredicate isProgramDamaged = _ -> false;
+
     /** Whether the next tick with output rows, on any executor, loses them. No digest or counter shows that. */
     boolean omitsNextRows;
 
@@ -266,6 +269,9 @@ final class TrackingEngine implements Engine {
                 byte[] output = outputsByTick.get(lastTick.get());
                 if (output != null) {
                     return copyResult(tick, tick.digest(), tick.contributions(), output.clone());
+                }
+                if (isProgramDamaged.test(programNumber)) {
+                    return addToFirstCount(tick, 1);
                 }
                 if (omitsNextRows && tick.output().length > 0) {
                     omitsNextRows = false;

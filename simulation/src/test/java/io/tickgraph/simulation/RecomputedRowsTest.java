@@ -35,7 +35,8 @@ class RecomputedRowsTest {
 
     @Test
     void storesNoRowsThatTwoRepairsDoNotReproduce() throws IOException {
-        try (var script = new ScriptedRun(1, WORKLOAD, 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+        // One machine verifies no tick, so the difference makes one suspect.
+        try (var script = new ScriptedRun(1, WORKLOAD, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             script.finishRuns();
             List<BlobRef> parts = script.getRun(1).listBlobs().outputParts();
             int wrongTick = IntStream.rangeClosed(5, WORKLOAD.spec.finalTick())

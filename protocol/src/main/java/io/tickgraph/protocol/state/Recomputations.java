@@ -174,13 +174,19 @@ final class Recomputations {
             ClusterState state, RunRecord run, RunRecord target, OptionalInt mismatchTick) {
         String reason = run.lifecycle().failure();
         Lifecycle lifecycle = target.lifecycle();
+        boolean isOwnFault = mismatchTick.isPresent()
+                && !state.isBeforeVersionFour()
+                && VerifiedTicks.isIndisputable(target, mismatchTick.getAsInt());
         boolean isSuspect = mismatchTick.isPresent()
+                && !isOwnFault
                 && (state.isBeforeVersionThree() || !UnrewrittenJars.hasUnrewrittenJar(run.getSpec()));
         if (mismatchTick.isPresent()) {
             reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result";
             if (isSuspect) {
                 reason += ". The model is not deterministic, or a worker's memory is faulty.";
                 lifecycle = lifecycle.withSuspectTick(mismatchTick.getAsInt());
+            } else if (isOwnFault) {
+                reason += ", on which two machines had agreed. A worker's processor or memory is probably faulty.";
             } else {
                 reason = UnrewrittenJars.explainDifference(reason);
             }
@@ -191,7 +197,7 @@ final class Recomputations {
         if (!isSuspect && !isRequired && !state.isBeforeVersionThree()) {
             return marked; // The target can continue, and nothing contradicts its ticks.
         }
-        if (mismatchTick.isEmpty() && !state.isBeforeVersionFour() && lacksOnlySnapshot(target)) {
+        if ((mismatchTick.isEmpty() || isOwnFault) && !state.isBeforeVersionFour() && lacksOnlySnapshot(target)) {
             // Without a failure, its lost data stays recomputable.
             return applyRetirement(marked.putRun(RunUpdates.retireRun(target, lifecycle.markRetired())), target.id());
         }

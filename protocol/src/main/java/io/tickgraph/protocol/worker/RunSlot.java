@@ -10,6 +10,7 @@ import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
@@ -147,8 +148,12 @@ final class RunSlot {
         } else {
             closeGeneration(new Closing());
             // The second attempt after an unconfirmed fault must not depend on the processes of the first.
+            // Where a second machine finds differences, they are corruption, which may lie in a built-in model's
+            // parameters.
+            RunSpec spec = newDescriptor.spec();
             if (!newDescriptor.discards().isEmpty()
-                    && newDescriptor.discards().getLast().hasUnconfirmedFault()) {
+                    && (newDescriptor.discards().getLast().hasUnconfirmedFault()
+                            || (spec.awaitsStandbys() && !spec.replaysAll()))) {
                 stopPrograms();
             }
         }

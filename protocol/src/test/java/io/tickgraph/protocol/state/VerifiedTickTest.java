@@ -43,6 +43,24 @@ class VerifiedTickTest {
         assertEquals(expectedTick, fixture.getRun(forkId).getVerifiedTick());
     }
 
+    /** Ticks 3 to 5 are committed after one execution. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false", "5, false", "6, true", "9, true", "10, false"})
+    void findsTicksOfTwoMachinesAfterAGap(int tick, boolean isExpected) {
+        var fixture = new StateFixture();
+        long runId = fixture.startNewRun();
+        fixture.updateRun(runId, createCommit(0, 2, 3));
+        fixture.updateRun(runId, createEvent(3, VerifiedTicks.UNVERIFIED_PREFIX), createCommit(3, 5, 0));
+        fixture.updateRun(runId, createEvent(6, "Standbys execute every tick again"), createCommit(6, 9, 4));
+
+        assertEquals(isExpected, VerifiedTicks.isIndisputable(fixture.getRun(runId), tick));
+    }
+
+    private static RunChange createEvent(int tick, String detail) {
+        return new RunChange.AddEvents(
+                List.of(new RunEvent(0, RunEvent.Type.VERIFICATION, -1, tick, tick, "", detail)));
+    }
+
     private static RunChange createCommit(int firstTick, int lastTick, int verifiedTickCount) {
         var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, lastTick);
         return new RunChange.Commit(

@@ -11,6 +11,7 @@ import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.VerifiedTicks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -166,8 +167,21 @@ public final class RunUpdateProposer {
         return fault.isDifference() ? RunEvent.Type.DIVERGENCE : RunEvent.Type.ERROR;
     }
 
-    public void reportFault(Report.Fault fault, String workers) {
+    /** Blames the worker for a committed tick on which two machines have agreed, so that it loads the model again. */
+    private Report.Fault reclassifyFault(Report.Fault fault) {
+        int tick = fault.tick();
+        // With verify = "all", two machines have also executed the ticks of a commit that is in flight.
+        boolean isIndisputable =
+                (run.getSpec().verifiesAll() && run.getSpec().modelJar().isEmpty() && tick <= proposedTick)
+                        || VerifiedTicks.isIndisputable(run, tick);
+        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && isIndisputable
+                ? new Report.Fault(fault.shard(), tick, fault.cause(), Report.Fault.Kind.CORRUPTION)
+                : fault;
+    }
+
+    public void reportFault(Report.Fault reported, String workers) {
         if (!hasFault) {
+            Report.Fault fault = reclassifyFault(reported);
             hasFault = true;
             int shard = fault.shard();
             int tick = fault.tick();

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.tick;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.VerifiedTicks;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +23,6 @@ public final class StandbyRule {
 
     /** A longer interval between two calls is a pause of the run or of the coordinator, and no delay by a standby. */
     private static final long MAX_ELAPSED_NANOS = SECOND_NANOS;
-
-    private static final String UNVERIFIED_PREFIX = "Ticks are committed after one execution";
 
     private final TickWindow window;
     private final CommitRule commitRule;
@@ -53,11 +52,7 @@ public final class StandbyRule {
         this.commitRule = commitRule;
         this.recordEvent = recordEvent;
         lastCallNanos = nowNanos;
-        boolean isUnverified = earlierEvents.reversed().stream()
-                .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
-                .limit(1)
-                .anyMatch(event -> event.detail().startsWith(UNVERIFIED_PREFIX));
-        unverifiedShards.set(0, window.getCommitted().shards().size(), isUnverified);
+        unverifiedShards.set(0, window.getCommitted().shards().size(), VerifiedTicks.endsUnverified(earlierEvents));
     }
 
     /** Sets the shards that have an executor on a second machine. */
@@ -118,7 +113,7 @@ public final class StandbyRule {
         }
         if (wasVerified && !unverifiedShards.isEmpty()) {
             int shard = unverifiedShards.nextSetBit(0);
-            recordEvent.accept(UNVERIFIED_PREFIX + ", because shard " + shard
+            recordEvent.accept(VerifiedTicks.UNVERIFIED_PREFIX + ", because shard " + shard
                     + (awaitedShards.get(shard)
                             ? " has a standby that has not caught up"
                             : " has no standby; one needs spare memory on a second machine"));
