@@ -7,7 +7,10 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.Checksums;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one table in the current tick. */
 final class RowBuffer {
@@ -22,6 +25,9 @@ final class RowBuffer {
 
     /** For each row, the vertex id and the values. */
     private long[] words = LongArrays.EMPTY_ARRAY;
+
+    /** A large array between two ticks. Those of all shards together hold a whole tick's rows, which may exceed the heap. */
+    private @Nullable SoftReference<long[]> spareWords;
 
     private int wordCount;
 
@@ -50,7 +56,7 @@ final class RowBuffer {
         }
         int end = Math.addExact(wordCount, values.length + 1);
         if (end > words.length) {
-            words = LongArrays.grow(words, end);
+            growWords(end);
         }
         words[wordCount] = vertexId;
         // With constant indexes, escape analysis removes the array of a short row.
@@ -72,7 +78,7 @@ final class RowBuffer {
         }
         int rowLength = columns.length + 1;
         int end = Math.addExact(wordCount, rowCount * rowLength);
-        words = LongArrays.grow(words, end);
+        growWords(end);
         storeColumn(vertexIds, rowCount, wordCount, rowLength);
         for (int column = 0; column < columns.length; column++) {
             long[] values = columns[column];
@@ -138,10 +144,19 @@ final class RowBuffer {
             previousId = gatherRows(offsets, rowCount, previousId, chunk);
             output.writeSignedValues(chunk, rowCount * rowLength);
         }
-        if (words.length > RETAINED_WORD_COUNT + 4L * wordCount) {
+        if (words.length > RETAINED_WORD_COUNT) {
+            spareWords = words.length > RETAINED_WORD_COUNT + 4L * wordCount ? null : new SoftReference<>(words);
             words = LongArrays.EMPTY_ARRAY;
         }
         clear();
+    }
+
+    private void growWords(int minLength) {
+        if (words.length == 0 && spareWords != null) {
+            words = Objects.requireNonNullElse(spareWords.get(), words);
+            spareWords = null;
+        }
+        words = LongArrays.grow(words, minLength);
     }
 
     /** Stores the offsets of the next {@code rowCount} rows, and returns the number of words from the first pass. */
