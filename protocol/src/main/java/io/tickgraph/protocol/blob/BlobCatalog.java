@@ -59,6 +59,11 @@ public final class BlobCatalog implements BlobLocations {
         environment.schedule(0, this::reconcileHolders);
     }
 
+    /** Returns the number of blobs of which a process has reported a copy. */
+    public int countBlobs() {
+        return index.countBlobs();
+    }
+
     /** Handles {@code message}, or ignores it if it is addressed to a {@link BlobNode}. */
     public void handleMessage(String senderAddress, BlobMessage message) {
         switch (message) {

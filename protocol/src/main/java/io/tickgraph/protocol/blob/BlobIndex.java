@@ -77,6 +77,10 @@ final class BlobIndex {
                 .flatMap(holder -> holder.unreadableCopies.values().stream());
     }
 
+    int countBlobs() {
+        return copiesByBlob.size();
+    }
+
     boolean isReferenced(BlobRef blob) {
         return referenceCounts.containsKey(blob);
     }

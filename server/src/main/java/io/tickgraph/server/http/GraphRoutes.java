@@ -73,7 +73,7 @@ final class GraphRoutes {
     private void registerGraph(Context context) throws IOException {
         try (ManifestBudget.Reservation _ =
                 registrationBudget.reserveCharacters(context.req().getContentLengthLong())) {
-            registerManifest(context, GraphManifest.parseJson(new String(Requests.readBody(context), UTF_8)));
+            registerManifest(context, GraphManifest.parseJson(new String(Requests.readBudgetedBody(context), UTF_8)));
         }
     }
 

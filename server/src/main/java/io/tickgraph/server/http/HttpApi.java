@@ -68,6 +68,7 @@ public final class HttpApi implements AutoCloseable {
         Javalin server = Javalin.start(config -> {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
+            BodyBudget.registerBudget(config);
             registerErrorHandlers(config.routes);
             DashboardRoutes.registerRoutes(config.routes);
             new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(config.routes);

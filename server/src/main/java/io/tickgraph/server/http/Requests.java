@@ -23,6 +23,12 @@ final class Requests {
     private Requests() {}
 
     static byte[] readBody(Context context) throws IOException {
+        BodyBudget.reserveBody(context);
+        return readBudgetedBody(context);
+    }
+
+    /** Like {@link #readBody}, for a caller that has reserved the body in a budget of its own. */
+    static byte[] readBudgetedBody(Context context) throws IOException {
         if (context.req().getContentLengthLong() <= HttpApi.MAX_JSON_BODY_BYTES) {
             byte[] body = context.bodyInputStream().readNBytes(HttpApi.MAX_JSON_BODY_BYTES + 1);
             if (body.length <= HttpApi.MAX_JSON_BODY_BYTES) {

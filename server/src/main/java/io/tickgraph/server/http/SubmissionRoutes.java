@@ -180,6 +180,11 @@ final class SubmissionRoutes {
                 state -> runs.findRunByRequest(state, requestId).isPresent(),
                 state -> {
                     checkQueueSize(state, labels.owner());
+                    HistoryHeap.checkCapacity(
+                            state.catalog(),
+                            cluster.queryService(
+                                    service -> service.getBlobCatalog().countBlobs()),
+                            Runtime.getRuntime().maxMemory());
                     RunSpec spec = specsByRequestId.computeIfAbsent(requestId, _ -> createSpec.apply(state));
                     GraphRoutes.requireGraph(state, spec.graphId());
                     forkPoint.ifPresent(point ->

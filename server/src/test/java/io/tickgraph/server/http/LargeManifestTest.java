@@ -21,19 +21,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LargeManifestTest {
     /** The server answers "100 Continue" when it starts to read a body. */
-    @Test
-    void readsOneLargeManifestAtATime(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"/api/v1/graphs", "/api/v1/runs"})
+    void readsOneLargeManifestAtATime(String path, @TempDir Path directory) throws Exception {
         try (var api = new ApiFixture(directory);
                 Socket first = api.openSocket();
                 Socket second = api.openSocket()) {
-            sendRegistrationHeaders(first);
+            sendRegistrationHeaders(first, path);
             assertEquals("HTTP/1.1 100", readStatus(first));
-            sendRegistrationHeaders(second);
-            api.assertStatus(400, "POST", "/api/v1/graphs", "{}");
+            sendRegistrationHeaders(second, path);
+            api.assertStatus(400, "POST", path, "{}");
             second.setSoTimeout(1000);
             assertThrows(SocketTimeoutException.class, () -> readStatus(second));
 
@@ -43,8 +46,8 @@ class LargeManifestTest {
         }
     }
 
-    private static void sendRegistrationHeaders(Socket socket) throws IOException {
-        String headers = "POST /api/v1/graphs HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+    private static void sendRegistrationHeaders(Socket socket, String path) throws IOException {
+        String headers = "POST " + path + " HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
                 + "Authorization: Bearer " + ApiFixture.CREDENTIALS.apiToken()
                 + "\r\nContent-Length: " + HttpApi.MAX_JSON_BODY_BYTES + "\r\n\r\n";
         socket.getOutputStream().write(headers.getBytes(US_ASCII));
