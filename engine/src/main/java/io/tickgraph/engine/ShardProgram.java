@@ -17,7 +17,7 @@ public interface ShardProgram {
         return 0;
     }
 
-    /** Returns the part of {@link #estimateExecutorHeapBytes} that is for arrays with an element per shard of the graph. */
+    /** Returns the part of {@link #estimateExecutorHeapBytes} that is for arrays with an element per shard, under dense traffic. */
     default long estimateShardArrayBytes() {
         return 0;
     }

@@ -29,8 +29,8 @@ record ModelProgram(
     /** A column with its name, checksums and cache entries. */
     private static final long HEAP_BYTES_PER_FIELD = 512;
 
-    /** Three indexes of the topology, the offsets of two outboxes and the three arrays of an inbox. */
-    private static final long HEAP_BYTES_PER_PEER_SHARD = 8 * Integer.BYTES;
+    /** The indexes of the topology, the offsets of several outboxes, two inboxes and the entries of a broadcast of all vertices. */
+    private static final long HEAP_BYTES_PER_PEER_SHARD = 64;
 
     /** The active sets, and the undo log of early updates at its limit. */
     private static final double UPDATE_BYTES_PER_VERTEX = 5;
@@ -101,7 +101,7 @@ record ModelProgram(
     @Override
     public long estimateShardArrayBytes() {
         long senderBytes = model.signalTypes().stream()
-                .mapToLong(type -> (type.perEdge() ? 2L : 1L) * Integer.BYTES)
+                .mapToLong(type -> type.perEdge() ? 16L : 8L)
                 .sum();
         return (HEAP_BYTES_PER_PEER_SHARD + senderBytes) * manifest.shardCount();
     }

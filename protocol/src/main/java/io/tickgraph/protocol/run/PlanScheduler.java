@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.PlacementTiming;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * main job takes as long as a tick. Otherwise the run may be waiting for the plan, and the event loop computes it.
  */
 final class PlanScheduler {
+    /** A periodic plan leaves the event loop to other runs for this many times its own duration there. */
+    private static final int IDLE_NANOS_PER_PLAN_NANO = 4;
+
     private final Environment environment;
     private final PlacementTiming timing;
     private final Supplier<Optional<PlacementDriver.Request>> createRequest;
@@ -25,6 +29,9 @@ final class PlanScheduler {
     private boolean isScheduled;
     private boolean isUrgentPlanDue;
     private long lastPlanNanos;
+
+    /** The duration of the last plan that the event loop computed. Limited, since it may include a pause of the process. */
+    private long loopPlanNanos;
 
     /** {@code applyPlan} also takes the time that the plan has taken of the event loop. */
     PlanScheduler(
@@ -64,8 +71,9 @@ final class PlanScheduler {
     }
 
     void planIfOverdue() {
-        long intervalNanos =
-                isTickRunning.getAsBoolean() ? timing.planIntervalNanos() * 5 / 4 : timing.idlePlanIntervalNanos();
+        long intervalNanos = isTickRunning.getAsBoolean()
+                ? timing.planIntervalNanos() * 5 / 4
+                : Math.max(timing.idlePlanIntervalNanos(), (1 + IDLE_NANOS_PER_PLAN_NANO) * loopPlanNanos);
         if (environment.getNanos() - lastPlanNanos >= intervalNanos) {
             startPlan();
         }
@@ -92,6 +100,7 @@ final class PlanScheduler {
         }
         if (usesEventLoop) {
             applyPlan.accept(request.computeRound(), environment.getNanos() - lastPlanNanos);
+            loopPlanNanos = Math.min(environment.getNanos() - lastPlanNanos, SECOND_NANOS);
             return;
         }
         long loopNanos = environment.getNanos() - lastPlanNanos;

@@ -53,15 +53,15 @@ class PinnedHeapTest {
     }
 
     @Test
-    void givesArraysAFurtherQuarterOfTheHeapWhileOtherRunsAreSmall() {
+    void assumesSparseTrafficWhileOtherRunsAreSmall() {
         var size = new PinnedHeap.ExecutorSize(LIMIT_BYTES / 100, LIMIT_BYTES / 100);
-        assertEquals(new ExecutorLimits(150, 150, 100), heap.computeLimits(2, size));
+        assertEquals(new ExecutorLimits(300, 300, 100), heap.computeLimits(2, size));
 
         heap.createReservation(1).addBytes(createRequest(LIMIT_BYTES / 100, 1));
-        assertEquals(new ExecutorLimits(150, 148, 99), heap.computeLimits(2, size));
+        assertEquals(new ExecutorLimits(300, 294, 99), heap.computeLimits(2, size));
 
         heap.createReservation(3).addBytes(createRequest(LIMIT_BYTES / 100 * 59, 1));
-        assertEquals(new ExecutorLimits(150, 40, 40), heap.computeLimits(2, size));
+        assertEquals(new ExecutorLimits(300, 40, 40), heap.computeLimits(2, size));
     }
 
     private static PinnedHeap.Request createRequest(long fieldBytes, long executorCount) {

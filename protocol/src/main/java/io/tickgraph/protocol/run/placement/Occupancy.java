@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -22,7 +21,7 @@ public final class Occupancy {
     private final Map<String, List<WorkerState>> availableWorkersByMachine;
 
     /** {@code futureShards} are those that the worker executes once the pending takeovers and migrations are done. */
-    private record Usage(Map<Integer, ReplicaRole> roles, BitSet futureShards) {}
+    private record Usage(Map<Integer, ReplicaRole> roles, BitSet futureShards, RoleTotals totals) {}
 
     public Occupancy(ClusterView view, Placement placement) {
         this.view = view;
@@ -119,6 +118,10 @@ public final class Occupancy {
         if (!previous.members().equals(assignment.members())) {
             for (ShardMember member : previous.members()) {
                 getUsage(member.workerName()).roles().remove(assignment.shard());
+                getUsage(member.workerName())
+                        .totals()
+                        .removeShard(
+                                member.role(), view.getSize(assignment.shard()).memoryBytes());
                 getUsage(member.workerName()).futureShards().clear(assignment.shard());
             }
             addToIndex(assignment);
@@ -129,6 +132,9 @@ public final class Occupancy {
         ShardMember futurePrimary = null;
         for (ShardMember member : assignment.members()) {
             getUsage(member.workerName()).roles().put(assignment.shard(), member.role());
+            getUsage(member.workerName())
+                    .totals()
+                    .addShard(member.role(), view.getSize(assignment.shard()).memoryBytes());
             if (member.role() == ReplicaRole.PRIMARY
                     ? futurePrimary == null
                     : member.role().isNextPrimary() && view.getHealth(member).isAvailable()) {
@@ -141,7 +147,8 @@ public final class Occupancy {
     }
 
     private Usage getUsage(String workerName) {
-        return usages.computeIfAbsent(workerName, _ -> new Usage(new LinkedHashMap<>(), new BitSet()));
+        return usages.computeIfAbsent(
+                workerName, _ -> new Usage(new LinkedHashMap<>(), new BitSet(), new RoleTotals()));
     }
 
     private long getMissingDiskBytes(WorkerState worker, int shard) {
@@ -157,30 +164,27 @@ public final class Occupancy {
                         && !worker.getReplica(shard).hasExecutor())) {
             return false;
         }
-        IntToLongFunction memoryBytes = other -> view.getSize(other).memoryBytes();
-        long neededBytes = memoryBytes.applyAsLong(shard);
+        long neededBytes = view.getSize(shard).memoryBytes();
         long machineBytes = availableWorkersByMachine.getOrDefault(worker.machine(), List.of()).stream()
-                .mapToLong(sibling -> sumBytes(sibling, shard, isCounted, memoryBytes))
+                .mapToLong(sibling -> sumOtherShards(sibling, shard, isCounted).memoryBytes())
                 .sum();
         WorkerState.Resources resources = worker.resources();
-        return neededBytes + sumBytes(worker, shard, isCounted, memoryBytes) <= resources.memoryBytes()
+        return neededBytes + sumOtherShards(worker, shard, isCounted).memoryBytes() <= resources.memoryBytes()
                 && neededBytes + machineBytes <= resources.machineMemoryBytes()
                 && fitsHeap(worker, shard);
     }
 
     private boolean hasExecutorHeap(WorkerState worker, int shard, Predicate<ReplicaRole> isCounted, int maxCount) {
-        return maxCount >= shards.size() || sumBytes(worker, shard, isCounted, _ -> 1) < maxCount;
+        return sumOtherShards(worker, shard, isCounted).shardCount() < maxCount;
     }
 
-    private long sumBytes(
-            WorkerState worker, int excludedShard, Predicate<ReplicaRole> isCounted, IntToLongFunction bytesOfShard) {
-        long sum = 0;
-        for (Map.Entry<Integer, ReplicaRole> entry :
-                getUsage(worker.name()).roles().entrySet()) {
-            if (entry.getKey() != excludedShard && isCounted.test(entry.getValue())) {
-                sum += bytesOfShard.applyAsLong(entry.getKey());
-            }
-        }
-        return sum;
+    private RoleTotals.Total sumOtherShards(WorkerState worker, int excludedShard, Predicate<ReplicaRole> isCounted) {
+        Usage usage = getUsage(worker.name());
+        RoleTotals.Total total = usage.totals().sumRoles(isCounted);
+        ReplicaRole role = usage.roles().get(excludedShard);
+        return role != null && isCounted.test(role)
+                ? total.add(
+                        new RoleTotals.Total(-1, -view.getSize(excludedShard).memoryBytes()))
+                : total;
     }
 }

@@ -45,7 +45,9 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
                         * Submission.FULL_REPLICA_COUNT
                         * view.shards().size()
                         / (double) Math.max(1, poolSize);
-        return workers.map(worker -> new Scored(worker, computeScore(worker, shard, role, maxReplicaCount)))
+        // A score examines all shards of a worker, and a run that lacks memory asks again for each shard in every plan.
+        return workers.filter(worker -> role != ReplicaRole.PRIMARY || occupancy.hasMemoryForPrimary(worker, shard))
+                .map(worker -> new Scored(worker, computeScore(worker, shard, role, maxReplicaCount)))
                 .sorted(Comparator.comparingDouble(Scored::score)
                         // Scatters the replicas, so that the shards of one worker fail over to many.
                         .thenComparingLong(scored ->

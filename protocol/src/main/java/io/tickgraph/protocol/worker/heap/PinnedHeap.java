@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Limits what executors keep on a worker's heap and cannot spill: their own objects. The runs share half of the heap. Beyond
- * that, a run gets up to half an equal part, and a further quarter for arrays while the other runs are small. Thread-safe.
+ * that, a run gets up to half an equal part, and more for arrays while the other runs are small. Thread-safe.
  */
 public final class PinnedHeap {
     private static final long MIN_LIMIT_BYTES = 16 << 20;
@@ -15,7 +15,7 @@ public final class PinnedHeap {
     private final Map<Long, Long> bytesByRun = new HashMap<>();
     private long totalBytes;
 
-    /** The heap of one executor. {@code arrayBytes} of it are arrays with an element per shard, and the rest is for fields. */
+    /** The heap of one executor. {@code arrayBytes} of it are arrays with an element per shard under dense traffic, and the rest is for fields. */
     public record ExecutorSize(long totalBytes, long arrayBytes) {}
 
     /**
@@ -91,15 +91,15 @@ public final class PinnedHeap {
     }
 
     /**
-     * A run of thousands of shards needs the further quarter to execute on one worker. That quarter shrinks by
-     * {@code otherBytes}, so two runs of equal size get no more than {@code limitBytes} together.
+     * Sparse traffic needs at most half of the arrays, so a run alone may take three quarters of the heap by that measure. This
+     * shrinks so fast with {@code otherBytes} that two runs of equal size get no more than {@code limitBytes} together.
      */
     private int countExecutorsBeside(long otherBytes, ExecutorSize size) {
         long freeBytes = limitBytes - otherBytes;
-        long extraBytes = Math.max(0, limitBytes / 2 - otherBytes);
-        return Math.min(
-                countUnits(freeBytes + extraBytes, size.totalBytes()),
+        int sparseCount = Math.min(
+                countUnits(limitBytes / 2 * 3 - 3 * otherBytes, size.totalBytes() - size.arrayBytes() / 2),
                 countUnits(freeBytes, Math.max(1, size.totalBytes() - size.arrayBytes())));
+        return Math.max(sparseCount, countUnits(freeBytes, size.totalBytes()));
     }
 
     private static int countUnits(long sizeBytes, long unitBytes) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ class RepackingTest {
     private long workerDiskBytes = 1L << 30;
     private boolean verifiesAll;
     private int committedTick = -1;
+    private long shardReadCount;
     private Placement placement = Placement.createEmpty(0);
 
     @ParameterizedTest
@@ -107,6 +109,23 @@ class RepackingTest {
                 .toList());
     }
 
+    /** The coordinator's event loop repeats this plan for as long as the run is paused. */
+    @Test
+    void plansRunThatLacksMemoryInLinearTime() {
+        int shardCount = 1024;
+        workerNames = List.of("a", "b", "c");
+        workerMemoryBytes = shardCount / 6;
+        addShards(shardCount, 1);
+        placement = Placement.createEmpty(shardCount);
+        var options = new Planner.Options(Optional.empty(), true, true, Optional.empty());
+        placement = Planner.planPlacement(createView(), placement, options).placement();
+        shardReadCount = 0;
+
+        assertFalse(Planner.planPlacement(createView(), placement, options).isOperational());
+
+        assertTrue(shardReadCount < 200L * shardCount, "shardReadCount=" + shardReadCount);
+    }
+
     private void addShards(int shardCount, long memoryBytes) {
         sizes.addAll(Collections.nCopies(shardCount, new ShardSize(1000, 1000, memoryBytes, 1000, false)));
     }
@@ -160,9 +179,18 @@ class RepackingTest {
                 1,
                 ProtocolSettings.DEFAULTS.placement(),
                 new ClusterView.Requirements(2, verifiesAll, verifiesAll, Lifecycle.Suspension.NONE),
-                sizes.stream()
-                        .map(size -> new ClusterView.ShardView(size, committedTick, committedTick, committedTick))
-                        .toList(),
+                new AbstractList<>() {
+                    @Override
+                    public ClusterView.ShardView get(int shard) {
+                        shardReadCount++;
+                        return new ClusterView.ShardView(sizes.get(shard), committedTick, committedTick, committedTick);
+                    }
+
+                    @Override
+                    public int size() {
+                        return sizes.size();
+                    }
+                },
                 workers,
                 new LoadMonitor(sizes, 0).getEstimate(),
                 new ClusterView.Blobs(Collections.nCopies(sizes.size(), workerNames), false, Map.of()));
