@@ -10,7 +10,7 @@ script.
 **Fix.** [Rows are spilled](bug-unsealed-rows-deadlock-runs.md). The first fix reserved them in `PinnedHeap`, as for
 [fields](bug-many-fields-end-worker.md), and refused those beyond half of the heap. That turned the crash into a deadlock.
 
-The send queues, which K12 also names, are unchanged: they are limited per peer. One attempt to exhaust a heap through them failed. A dense
+The send queues, which K12 also names, were [fixed later](bug-send-queues-outside-heap-budget.md). One attempt to exhaust a heap through them failed. A dense
 run of a million people completed on six workers with heaps of 384 MiB, which were stopped in turn for 350 ms.
 
 **Test.** `HeapLimitTest.completesRunWhoseRowsOfOneTickExceedHalfOfTheHeap`.

@@ -31,6 +31,11 @@ public final class ByteRanges {
         public ByteRanges build() {
             return new ByteRanges(output.finishSegments());
         }
+
+        /** Returns a value that refers to no source array. */
+        public ByteRanges buildCopy() {
+            return wrapArray(BinaryOutput.concatenateSegments(output.finishSegments()));
+        }
     }
 
     static ByteRanges wrapArray(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.tickgraph.systemtests;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -59,8 +60,9 @@ class HeapLimitTest extends SystemTestBase {
         Workload workload = createAuditWorkload(generateGraph(128, 64, "--mean-degree", 1));
         TestRun run = submitRun(workload.withOverrides("model.history_words=50000"));
         waitForReason(run, "no room for the fields");
-        cluster.getClient().cancelRun(run.id());
         assertRunCompletes(submitRun(workload.withOverrides("ticks=3")));
+        // This run needs half of the limit for executors, which the first one holds.
+        waitForSuccess(submitRun(workload.withOverrides("ticks=1", "model.history_words=3000")));
     }
 
     /** The first run is paused with 60% of the limit for executors, and the second needs as much. */
@@ -80,7 +82,7 @@ class HeapLimitTest extends SystemTestBase {
         waitForSuccess(submitRun(createRowsWorkload(3500, 1)));
     }
 
-    /** Each tick has about 520 MB of rows. The run may fail, because the jar's process has a heap of the same size. */
+    /** Each tick has about 520 MB of rows. The jar's process has a heap of the same size as the worker's. */
     @Test
     void survivesRunWhoseRowsOfOneTickExceedTheHeap() throws Exception {
         String worker = cluster.listWorkers().getFirst();
@@ -92,6 +94,7 @@ class HeapLimitTest extends SystemTestBase {
                 status ->
                         status.state().isTerminal() || status.state() == RunState.PAUSED || !cluster.isRunning(worker));
         assertTrue(cluster.isRunning(worker), lastStatus::toString);
+        assertEquals(RunState.COMPLETED, lastStatus.state(), lastStatus::toString);
 
         assertRunCompletes(submitRun(createAuditWorkload(graph).withOverrides("ticks=3")));
         assertTrue(cluster.isRunning(worker));
@@ -116,11 +119,72 @@ class HeapLimitTest extends SystemTestBase {
         }
     }
 
+    /** Expected to fail: see journal/bug-results-need-heap-for-a-tick.md. The tick's 6.4 million rows take 102 MB when decoded. */
+    @Test
+    void writesResultsWhoseRowsOfOneTickExceedTheClientsHeap() throws Exception {
+        TestRun run = submitRun(createRowsWorkload(1000, 0));
+        waitForSuccess(run);
+        cli.addJavaOption("-Xmx96m");
+
+        expectFailure(
+                AssertionError.class,
+                "The heap limit is",
+                () -> cluster.runCommand("results", run.id(), "--output", createPath("results")));
+    }
+
     /** The only shard has about 58 MB of rows, and an eighth of the heap is 50 MB. */
     @Test
     void namesLimitThatResultOfOneShardExceeds() throws Exception {
         Path graph = generateGraph(6400, 1, "--mean-degree", 2, "--cut-fraction", 0);
         waitForReason(submitRun(createRowsWorkload(graph, 900, 1)), "an eighth of its heap");
+    }
+
+    /** Each of eight shards sends 10 MB to the hub, whose inbox exceeds an eighth of the heap before any tick reports it. */
+    @Test
+    void pausesOnceWhileInboxOfOneShardExceedsTheLimit() throws Exception {
+        String edges = IntStream.rangeClosed(1, 40_000)
+                .mapToObj(id -> "0," + id + "\n")
+                .collect(Collectors.joining());
+        Path jar = ModelJars.buildJar(writeWideModelSource(), createPath("jar"));
+        TestRun run = submitRun(createWorkload(
+                importGraph(edges, "--shards", 8),
+                "ticks = 2\nverify = 'sampled'\n[model]\njar = '" + jar + "'\nclass = 'WideModel'\n"));
+
+        run.waitForPause("of heap for signals");
+        assertRunCompletes(submitRun(createAuditWorkload().withOverrides("ticks=3")));
+
+        assertEquals(RunState.PAUSED, run.getStatus().state());
+        assertEquals(1, run.getEvents("pause").size());
+    }
+
+    private Path writeWideModelSource() throws Exception {
+        return Files.writeString(directory.resolve("WideModel.java"), """
+                import io.tickgraph.api.*;
+
+                public final class WideModel implements Model {
+                    public String getName() {
+                        return "wide";
+                    }
+
+                    public VertexProgram configure(ModelBuilder builder) {
+                        SignalType signal = builder.addSignalType("wide", 2048)
+                                .withEdgeFunction(edge -> {
+                                    edge.setWord(0, 1);
+                                    return true;
+                                })
+                                .buildCombined(Combiner.of(Reduction.SUM));
+                        return new VertexProgram() {
+                            public void initialize(Vertex vertex) {
+                                long[] payload = new long[256];
+                                java.util.Arrays.fill(payload, Hashing.mix64(vertex.getId()));
+                                vertex.broadcast(signal, payload);
+                            }
+
+                            public void update(Vertex vertex) {}
+                        };
+                    }
+                }
+                """);
     }
 
     /** One unit of {@code rowCount} is about 65 KB of rows per tick. */

@@ -94,6 +94,7 @@ public sealed interface Report extends Message {
      * @param executor absent if no executor is loaded
      * @param lacksMemory whether the replica's role needs an executor that does not fit
      * @param reproducedTick the last tick that both JVMs of this worker have executed, or -1
+     * @param refusedSignalBytes the inbox or outbox of an uncommitted tick that exceeded the heap's limit, or 0
      */
     record ReplicaStatus(
             int shard,
@@ -103,7 +104,8 @@ public sealed interface Report extends Message {
             boolean hasInputs,
             Optional<ExecutorStatus> executor,
             boolean lacksMemory,
-            int reproducedTick) {}
+            int reproducedTick,
+            long refusedSignalBytes) {}
 
     /**
      * One executor.

@@ -135,6 +135,9 @@ final class PlacementDriver {
         boolean hasNewLoads = isMaintenanceDue
                 && loads.updateEstimate(
                         name -> observer.getResources(name, run.id()).coreCount(), nowNanos);
+        poller.getWorkers().stream()
+                .filter(worker -> isAvailable(worker.getName()))
+                .forEach(worker -> worker.getReplicas().forEach(loads::recordRefusedSignals));
         ClusterView view = observer.createView(run, pool.getNames(), loads.getEstimate(), publisher.getVersion() + 1);
         return Optional.of(new Request(
                 view,

@@ -347,7 +347,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 inputs.hasInputs(shard),
                 Optional.ofNullable(loaded).map(LoadedShard::getStatus),
                 getRunner(shard).lacksMemory(),
-                localReplays.findReproducedTick(shard));
+                localReplays.findReproducedTick(shard),
+                heap.getRefusedSignals().getSizeBytes(shard, session.getCommittedTick()));
     }
 
     private void handleTickEnd() {

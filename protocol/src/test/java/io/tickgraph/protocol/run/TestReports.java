@@ -67,7 +67,7 @@ public final class TestReports {
     public static Report.ReplicaStatus createReplica(int tick, boolean hasExecutor) {
         Optional<Report.ExecutorStatus> executor =
                 Optional.of(new Report.ExecutorStatus(-1, tick)).filter(_ -> hasExecutor);
-        return new Report.ReplicaStatus(0, getPosition(tick), tick, -1, true, executor, false, -1);
+        return new Report.ReplicaStatus(0, getPosition(tick), tick, -1, true, executor, false, -1, 0);
     }
 
     public static Report.Status createStatus(

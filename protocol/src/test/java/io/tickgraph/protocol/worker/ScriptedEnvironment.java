@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /** An environment in which tasks, timers and messages wait until the test runs or delivers them. */
 public final class ScriptedEnvironment implements TestEnvironment {
     final List<Message> sentMessages = new ArrayList<>();
-    long queuedBytes;
+    public long queuedBytes;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private long nowNanos;

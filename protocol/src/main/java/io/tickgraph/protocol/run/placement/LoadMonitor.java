@@ -93,6 +93,12 @@ public final class LoadMonitor {
                 estimate.exchangeNanos());
     }
 
+    /** Raises the heap that the shard needs until the next tick is recorded. */
+    public void recordRefusedSignals(Report.ReplicaStatus replica) {
+        heapBytes[replica.shard()] =
+                Math.max(heapBytes[replica.shard()], HEAP_BYTES_PER_TRAFFIC_BYTE * replica.refusedSignalBytes());
+    }
+
     public void recordTick(TickMeasurement measurement) {
         boolean measuresSpeed = !measurement.isRerouted() && measurement.tick() > LAST_WARM_UP_TICK;
         tickCount += measuresSpeed ? 1 : 0;

@@ -28,9 +28,14 @@ final class BatchFrames {
         return sizeBytes;
     }
 
-    /** Requires that no source is spilled. */
+    /** Requires that no source is spilled. Unless {@code copiesBatches}, the frame refers to the arrays of the outboxes. */
     static PeerMessage.Batches encode(
-            PeerMessage.RunGeneration run, long frameNumber, int tick, List<Source> sources, int[] destinations) {
+            PeerMessage.RunGeneration run,
+            long frameNumber,
+            int tick,
+            List<Source> sources,
+            int[] destinations,
+            boolean copiesBatches) {
         var sourceShards = new int[sources.size()];
         var outboxes = new BatchSet[sources.size()];
         for (int index = 0; index < outboxes.length; index++) {
@@ -45,7 +50,8 @@ final class BatchFrames {
                 data.addSizedRange(outbox.data(), outbox.offsets()[destination], outbox.getSizeBytes(destination));
             }
         }
-        return new PeerMessage.Batches(run, frameNumber, tick, sourceShards, destinations, data.build());
+        return new PeerMessage.Batches(
+                run, frameNumber, tick, sourceShards, destinations, copiesBatches ? data.buildCopy() : data.build());
     }
 
     /** Calls {@code inboxOfShard} once for each destination that has a batch. Returns the size of the frame. */

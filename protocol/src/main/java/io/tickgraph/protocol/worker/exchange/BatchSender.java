@@ -14,9 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,8 @@ final class BatchSender {
     private final Environment environment;
     private final RunDescription run;
     private final CoordinatorView coordinator;
-    private final LongSupplier queueLimitBytes;
+    private final IntToLongFunction queueLimitOfPeerCount;
+    private final BooleanSupplier isSpilling;
     private final IntFunction<@Nullable LoadedShard> primaries;
     private final LocalReceiver localReceiver;
     private final SpilledOutboxSender spilledSender;
@@ -50,16 +52,18 @@ final class BatchSender {
             Environment environment,
             RunDescription run,
             CoordinatorView coordinator,
-            LongSupplier queueLimitBytes,
+            IntToLongFunction queueLimitOfPeerCount,
+            BooleanSupplier isSpilling,
             IntFunction<@Nullable LoadedShard> primaries,
             LocalReceiver localReceiver) {
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
-        this.queueLimitBytes = queueLimitBytes;
+        this.queueLimitOfPeerCount = queueLimitOfPeerCount;
+        this.isSpilling = isSpilling;
         this.primaries = primaries;
         this.localReceiver = localReceiver;
-        spilledSender = new SpilledOutboxSender(environment, () -> queueLimitBytes.getAsLong() / 2, this::sendFrame);
+        spilledSender = new SpilledOutboxSender(environment, () -> getQueueLimitBytes() / 2, this::sendFrame);
     }
 
     void visitBuffers(Consumer<SpillableBytes> visitor) {
@@ -94,8 +98,7 @@ final class BatchSender {
             coordinator.getPlacement().shardsByPrimary.forEach((address, destinations) -> {
                 List<BatchFrames.Source> selected = selectFrameSources(address, tick, outboxes, destinations);
                 if (!selected.isEmpty()) {
-                    frames.add(new PeerMessage.RoutedFrame(
-                            address, BatchFrames.encode(run.generation(), 0, tick, selected, destinations)));
+                    frames.add(new PeerMessage.RoutedFrame(address, encodeFrame(0, tick, selected, destinations)));
                 }
             });
         }
@@ -131,7 +134,7 @@ final class BatchSender {
         long frameCount = frameCounts.getOrDefault(address, 0L);
         if (fetch.lastFrameNumber().orElse(frameCount) != frameCount) {
             // The empty frame arrives after all that are in transit, so the peer's next fetch names only lost batches.
-            environment.send(address, BatchFrames.encode(run.generation(), frameCount, -1, List.of(), new int[0]));
+            environment.send(address, encodeFrame(frameCount, -1, List.of(), new int[0]));
             return;
         }
         collectOutboxes(fetch.firstTick(), fetch.lastTick(), fetch.sources()).forEach((tick, outboxes) -> {
@@ -150,8 +153,8 @@ final class BatchSender {
             localReceiver.receiveOutboxes(tick, outboxes, destinations);
             return List.of();
         }
-        // A queued frame keeps its outboxes on the heap, even after they have been spilled.
-        boolean isDeferred = environment.getQueuedBytes(address) > queueLimitBytes.getAsLong()
+        // A queued frame cannot be spilled.
+        boolean isDeferred = environment.getQueuedBytes(address) > getQueueLimitBytes()
                 && BatchFrames.countBatchBytes(outboxes, destinations) > MAX_UNDEFERRED_FRAME_BYTES;
         var resident = new ArrayList<BatchFrames.Source>(outboxes.size());
         for (BatchFrames.Source source : outboxes) {
@@ -168,8 +171,20 @@ final class BatchSender {
         List<BatchFrames.Source> sources = selectFrameSources(address, tick, outboxes, destinations);
         if (!sources.isEmpty()) {
             long frameNumber = frameCounts.merge(address, 1L, Long::sum);
-            environment.send(address, BatchFrames.encode(run.generation(), frameNumber, tick, sources, destinations));
+            environment.send(address, encodeFrame(frameNumber, tick, sources, destinations));
         }
+    }
+
+    /** A frame that refers to its outboxes keeps all of their batches on the heap until it is sent, even if they are spilled. */
+    private PeerMessage.Batches encodeFrame(
+            long frameNumber, int tick, List<BatchFrames.Source> sources, int[] destinations) {
+        return BatchFrames.encode(
+                run.generation(), frameNumber, tick, sources, destinations, isSpilling.getAsBoolean());
+    }
+
+    private long getQueueLimitBytes() {
+        return queueLimitOfPeerCount.applyAsLong(
+                coordinator.getPlacement().shardsByPrimary.size() - 1);
     }
 
     private Map<Integer, List<BatchFrames.Source>> collectOutboxes(int firstTick, int lastTick, BitSet sources) {

@@ -76,6 +76,7 @@ public final class TickExchange implements TickSource {
                 run,
                 coordinator,
                 heap::getSendQueueLimitBytes,
+                heap::hasSpillFiles,
                 this::findPrimary,
                 this::receiveLocalOutboxes);
         relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame, onFramesSent);

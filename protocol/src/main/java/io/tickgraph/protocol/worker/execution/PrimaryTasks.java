@@ -4,6 +4,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TickTask;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.heap.SignalLimitError;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -132,7 +133,12 @@ final class PrimaryTasks {
                         ticks.handleOutbox(shard, ready.tick());
                     }
                 },
-                failure -> faults.handleFailure(ready.tick(), failure));
+                failure -> {
+                    if (failure instanceof SignalLimitError error) {
+                        heap.getRefusedSignals().recordRefusal(shard, ready.tick(), error);
+                    }
+                    faults.handleFailure(ready.tick(), failure);
+                });
     }
 
     private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {

@@ -30,6 +30,7 @@ public final class SignalHeap {
     private final RunDirectory directory;
     private final Holders holders;
     private final TaskAdmission admission = new TaskAdmission();
+    private final RefusedSignals refusedSignals = new RefusedSignals();
     private final List<TemporaryFile> spillFiles = new ArrayList<>();
     private long scanNumber;
     private long scannedBytes;
@@ -66,6 +67,10 @@ public final class SignalHeap {
         return admission;
     }
 
+    public RefusedSignals getRefusedSignals() {
+        return refusedSignals;
+    }
+
     /** Schedules a scan after every eighth of the share. */
     public void recordAllocation(long sizeBytes) {
         allocatedBytesSinceScan += sizeBytes;
@@ -80,12 +85,11 @@ public final class SignalHeap {
         }
     }
 
-    /** Throws {@link OutOfMemoryError} for an inbox or outbox so large that its copies in transit could fill the heap. Thread-safe. */
+    /** Throws {@link SignalLimitError} for an inbox or outbox so large that its copies in transit could fill the heap. Thread-safe. */
     public void checkShardBytes(long sizeBytes) {
         long limitBytes = HeapBudget.computeMaxShardBytes(budget.getHeapBytes());
         if (sizeBytes > limitBytes) {
-            throw new OutOfMemoryError("A shard's signals of one tick have sizeBytes=" + sizeBytes
-                    + ", above this worker's limitBytes=" + limitBytes);
+            throw new SignalLimitError(sizeBytes, limitBytes);
         }
     }
 
@@ -114,9 +118,9 @@ public final class SignalHeap {
         return budget.getPinnedHeap().computeLimits(runId, size);
     }
 
-    /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */
-    public long getSendQueueLimitBytes() {
-        return Math.clamp(shareBytes / 2, MIN_SEND_QUEUE_BYTES, MAX_SEND_QUEUE_BYTES);
+    /** Returns how many bytes the run may queue for each of its peers. Queued frames cannot be spilled, so their sum follows the share. */
+    public long getSendQueueLimitBytes(int peerCount) {
+        return Math.clamp(shareBytes / 2 / Math.max(1, peerCount), MIN_SEND_QUEUE_BYTES, MAX_SEND_QUEUE_BYTES);
     }
 
     public boolean isOverflowing() {
@@ -168,7 +172,7 @@ public final class SignalHeap {
 
         long spilledBytes = countBytes(selectBuffers(spilled, false));
         long bufferBytes = countBytes(resident);
-        // A queued frame shares the array of its outbox, so it adds memory only once that has been spilled.
+        // A queued frame shares the array of its outbox until the run spills, so only then does it add memory.
         // The rest of the queues belongs to other runs.
         long batchBytes = bufferBytes + (spilledBytes == 0 ? 0 : Math.min(spilledBytes, holders.countQueuedBytes()));
         long spillThresholdBytes = shareBytes - shareBytes / 4;
