@@ -9,6 +9,7 @@ import io.tickgraph.storage.BlobRef;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class HistoryHeapTest {
@@ -28,7 +29,8 @@ class HistoryHeapTest {
     private static void checkCapacity(int runCount, long shardCount) {
         var idOffsets = new BitSet();
         idOffsets.set(0, runCount);
-        var page = new RunCatalog.Page(new BlobRef("0".repeat(64), 1), runCount, 1, Map.of("graph", idOffsets));
+        var page =
+                new RunCatalog.Page(new BlobRef("0".repeat(64), 1), runCount, 1, Map.of("graph", idOffsets), Set.of());
         HistoryHeap.checkCapacity(new RunCatalog(List.of(page), List.of()), runCount * shardCount, SMALLEST_HEAP_BYTES);
     }
 }
