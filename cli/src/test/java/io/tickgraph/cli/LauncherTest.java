@@ -73,6 +73,13 @@ class LauncherTest {
         assertEquals(0, countBuilds());
     }
 
+    /** {@code LANGUAGE} takes precedence over the locale for the C library's messages. */
+    @Test
+    void disablesTranslationOfSystemErrors() throws Exception {
+        writeFile(directory.resolve("jdk/bin/java"), "#!/bin/sh\necho \"$LANGUAGE\"\n");
+        assertEquals(List.of("C"), listJavaArguments("worker"));
+    }
+
     @Test
     void failsIfBuildFails() throws Exception {
         writeFile(directory.resolve("tools/mvn"), "#!/bin/sh\nexit 1\n");
