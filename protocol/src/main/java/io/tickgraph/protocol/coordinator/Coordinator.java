@@ -166,7 +166,9 @@ public final class Coordinator implements Node, ClusterService {
             case ClusterMessage.WorkerHeartbeat heartbeat -> handleWorkerHeartbeat(heartbeat);
             case ClusterMessage.CoordinatorHeartbeat heartbeat -> {
                 peerAddresses.add(heartbeat.coordinator().address());
-                directory.handleHeartbeat(heartbeat);
+                if (!directory.isReplaced(heartbeat.coordinator(), settings.coordinatorAddresses())) {
+                    directory.handleHeartbeat(heartbeat);
+                }
                 log.observeCoordinator(heartbeat.coordinator().name(), heartbeat.witness());
             }
             default -> LOGGER.debug("Ignoring a message for a worker from {}", senderAddress);

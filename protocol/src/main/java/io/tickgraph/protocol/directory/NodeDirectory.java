@@ -91,6 +91,14 @@ public final class NodeDirectory implements LiveNodes {
         disconnectedAddresses.remove(heartbeat.coordinator().address());
     }
 
+    /** Returns whether a live coordinator with the name of {@code coordinator} has a configured address, while it has none. */
+    public boolean isReplaced(NodeIdentity coordinator, List<String> configuredAddresses) {
+        return !configuredAddresses.contains(coordinator.address())
+                && getCoordinators().stream()
+                        .anyMatch(other -> other.name().equals(coordinator.name())
+                                && configuredAddresses.contains(other.address()));
+    }
+
     public void handleDisconnect(String address) {
         if (disconnectedAddresses.add(address)) {
             liveWorkersExpiryNanos = environment.getNanos();

@@ -2,9 +2,12 @@ package io.tickgraph.protocol.coordinator;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.run.RunServices;
@@ -67,6 +70,19 @@ class RunReassignmentTest {
                 "",
                 "from coordinator to other");
         assertEquals(List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR, List.of(event))), services.proposals);
+    }
+
+    @Test
+    void formerMachineOfACoordinatorIsIgnoredWhileItsReplacementIsLive() {
+        var formerMachine = new NodeIdentity(OTHER_COORDINATOR.name(), "former", "former", 2);
+        List<String> configuredAddresses = List.of(OTHER_COORDINATOR.address());
+        advanceHeartbeatInterval(1, 1);
+        assertTrue(runServices.directory().isReplaced(formerMachine, configuredAddresses));
+        assertFalse(runServices.directory().isReplaced(OTHER_COORDINATOR, configuredAddresses));
+
+        // A replacement looks the same to a coordinator that still has the earlier configuration.
+        services.runFor(NodeDirectory.COORDINATOR_TIMEOUT_NANOS);
+        assertFalse(runServices.directory().isReplaced(formerMachine, configuredAddresses));
     }
 
     private void advanceHeartbeatInterval(int ownerWorkerCount, int otherWorkerCount) {
