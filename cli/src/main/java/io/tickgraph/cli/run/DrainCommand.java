@@ -45,7 +45,10 @@ public final class DrainCommand extends ClientCommand {
             boolean isEmpty = worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated();
             String message = workerName + " executes " + worker.shardCount() + " shards and holds "
                     + worker.replicaCount() + " replicas"
-                    + (worker.blobsReplicated() ? "" : "; graphs and results are being copied to other workers")
+                    + (worker.shardCount() + worker.replicaCount() == 0
+                            ? ""
+                            : "; each moves once another worker has the memory and disk space for it")
+                    + (worker.blobsReplicated() ? "" : describeCopying(worker.unreadableBlobCount()))
                     + (isEmpty ? "" : describeUnreachableWorkers(worker.unreachableWorkers()));
             if (!message.equals(shownMessage)) {
                 System.err.println(message);
@@ -56,6 +59,14 @@ public final class DrainCommand extends ClientCommand {
             }
             backoff.sleepBeforeRetry();
         }
+    }
+
+    private String describeCopying(int unreadableBlobCount) {
+        return "; graphs and results are being copied to other workers"
+                + (unreadableBlobCount == 0
+                        ? ""
+                        : ". " + workerName + " cannot read " + unreadableBlobCount + " of those files, which its log"
+                                + " names. The drain waits for each that has no other copy");
     }
 
     private String describeUnreachableWorkers(List<String> names) {

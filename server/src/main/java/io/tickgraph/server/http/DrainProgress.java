@@ -34,7 +34,8 @@ final class DrainProgress {
                                         .map(WorkerRecord::name))
                         .distinct()
                         .filter(other -> !liveWorkers.containsKey(other))
-                        .toList());
+                        .toList(),
+                service.getBlobCatalog().findUnreadableBlobs(name).size());
     }
 
     /**

@@ -66,7 +66,8 @@ public final class UpgradeCheck {
                     + ", which use a rule that has since been corrected, or a model jar. Nothing was changed. "
                     + "Start the earlier release again, execute 'tickgraph cancel' and then 'tickgraph results' for each "
                     + "of these runs, and repeat the upgrade. For a jar's run, which may be able to continue, 'tickgraph "
-                    + "pause' can replace 'cancel'. Delete a run whose rows are lost already. If the other coordinators "
+                    + "pause' can replace 'cancel' while it is RUNNING; a QUEUED or pre-empted one must execute first. "
+                    + "Delete a run whose rows are lost already. If the other coordinators "
                     + "already run this release, start this one with an empty data directory instead");
         }
     }

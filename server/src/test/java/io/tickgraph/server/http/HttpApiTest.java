@@ -104,7 +104,7 @@ class HttpApiTest {
         assertKeys(api.assertStatus(200, "GET", run + "/timings"), "tick_count compute_nanos");
         assertKeys(
                 api.assertStatus(200, "GET", "/api/v1/workers/worker/drain"),
-                "drained shard_count replica_count blobs_replicated");
+                "drained shard_count replica_count blobs_replicated unreadable_blob_count");
         assertKeys(
                 api.assertStatus(200, "POST", "/api/v1/estimate", createRequest("estimate")),
                 "memory_bytes disk_bytes_per_copy");
