@@ -37,6 +37,7 @@ public final class OvercommitResolver {
         this.timers = timers;
         timers.history.recordWorkers(usableWorkers);
         capacity = new ClusterCapacity(usableWorkers);
+        timers.history.recordDiskCapacity(capacity.diskBytes);
         preemption = new Preemption(capacity, timers, epochMillis);
         // In order of precedence. A recomputation precedes its target.
         activeRuns = state.runs().stream()
@@ -122,7 +123,9 @@ public final class OvercommitResolver {
                     return preemption.createSuspension(
                             run,
                             Lifecycle.Suspension.EXECUTORS,
-                            "Run " + state.getUserRun(stalled).id() + " lacks memory");
+                            Preemption.isRecomputationOf(stalled, run)
+                                    ? "An export, repair or recovery of this run lacks memory"
+                                    : "Run " + state.getUserRun(stalled).id() + " lacks memory");
                 });
     }
 
@@ -155,6 +158,13 @@ public final class OvercommitResolver {
                 timers.recordSuspension(beneficiary.get(), run);
                 return Optional.of(suspendForDisk(run, Lifecycle.Suspension.REPLICAS));
             }
+            Optional<RunRecord> spillBeneficiary = neighbours.stream()
+                    .filter(other -> holdsSpillFilesAgainst(run, other))
+                    .findFirst();
+            if (!timers.isEvictionPending() && spillBeneficiary.isPresent()) {
+                timers.recordSuspension(spillBeneficiary.get(), run);
+                return Optional.of(suspendForDisk(run, Lifecycle.Suspension.EXECUTORS));
+            }
             boolean endangersNeighbours = computeExcessBytes(run) > MIN_EXCESS_BYTES
                     && neighbours.stream().anyMatch(other -> !Preemption.hasPrecedence(state, run, other))
                     && new Reservations(capacity, state).isDiskOvercommitted(run);
@@ -163,6 +173,17 @@ public final class OvercommitResolver {
             }
         }
         return Optional.empty();
+    }
+
+    /** A run that commits nothing keeps the spill files of its open ticks for as long as it has executors. */
+    private boolean holdsSpillFilesAgainst(RunRecord run, RunRecord other) {
+        return run.lifecycle().isActive()
+                && capacity.measureDiskBytes(run) > MIN_EXCESS_BYTES
+                && isStalled(other, Stall.Resource.DISK)
+                && timers.history.mayBenefit(other, run)
+                && (run.lifecycle().isPausedByUser()
+                        || (isStalled(run, Stall.Resource.DISK)
+                                && Preemption.comparePriorities(state, run, other) <= 0));
     }
 
     /** The reservation grows by a quarter with each suspension, so that a run is suspended only a few times. */

@@ -71,7 +71,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, 
             return List.of();
         }
         List<Command> suspensions = activeRuns.stream()
-                .map(other -> createSuspension(other, Lifecycle.Suspension.EXECUTORS, formatReason(state, run)))
+                .map(other -> createSuspension(other, Lifecycle.Suspension.EXECUTORS, formatReason(state, run, other)))
                 .toList();
         List<Command> discards = state.getLiveRuns().stream()
                 .filter(other -> other.id() != run.id())
@@ -83,8 +83,10 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, 
                 : List.of();
     }
 
-    private static String formatReason(ClusterState state, RunRecord run) {
-        return "Pre-empted for run " + state.getUserRun(run).id();
+    private static String formatReason(ClusterState state, RunRecord run, RunRecord victim) {
+        return isRecomputationOf(run, victim)
+                ? "Pre-empted for an export, repair or recovery of this run"
+                : "Pre-empted for run " + state.getUserRun(run).id();
     }
 
     /** Returns the runs that {@code run} may pre-empt, the least valuable first. */
@@ -105,7 +107,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, 
             Lifecycle.Suspension level = mayDiscardReplicas(state, run, other)
                     ? Lifecycle.Suspension.REPLICAS
                     : Lifecycle.Suspension.EXECUTORS;
-            setSuspension(suspensions, other, level, formatReason(state, run));
+            setSuspension(suspensions, other, level, formatReason(state, run, other));
         }
         return suspensions;
     }
@@ -113,7 +115,6 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, 
     private List<Command> findSuspensionsForReservation(ClusterState state, RunRecord run) {
         List<RunRecord> candidates = listCandidates(state, run);
         Map<Long, Command> suspensions = mapDeepestSuspensions(state, run, candidates);
-        String reason = formatReason(state, run);
         if (suspensions.isEmpty() || !fitsAfter(state, run, suspensions.values())) {
             return List.of();
         }
@@ -121,7 +122,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis, 
         for (Lifecycle.Suspension level : List.of(Lifecycle.Suspension.EXECUTORS, Lifecycle.Suspension.NONE)) {
             for (RunRecord other : candidates.reversed()) {
                 var milder = new TreeMap<>(suspensions);
-                setSuspension(milder, other, level, reason);
+                setSuspension(milder, other, level, formatReason(state, run, other));
                 suspensions = fitsAfter(state, run, milder.values()) ? milder : suspensions;
             }
         }

@@ -6,6 +6,7 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,7 +77,11 @@ final class Reservations {
             return Optional.of("Waiting for memory: the run needs " + ClusterCapacity.formatSize(memoryBytes)
                     + ", and its shards do not fit into the unreserved memory of the individual machines.");
         }
-        return hasDisk(run, allIndexes)
+        if (hasTotalDisk(run, allIndexes) && !hasDiskForWholeReplicas(run, allIndexes)) {
+            return Optional.of("Waiting for disk: the replicas of the run's shards do not fit into the unreserved disk"
+                    + " space of the individual machines.");
+        }
+        return hasTotalDisk(run, allIndexes)
                 ? capacity.processes.describeShortage(run, getMinMachineCount(run), reservedProcessBytesByWorker)
                 : Optional.of(formatShortage(
                         "disk", getDiskDemand(run) * capacity.getCopyCount(run), sumUsableDiskBytes(run, allIndexes)));
@@ -215,6 +220,26 @@ final class Reservations {
     }
 
     private boolean hasDisk(RunRecord run, int[] machineIndexes) {
+        return hasTotalDisk(run, machineIndexes) && hasDiskForWholeReplicas(run, machineIndexes);
+    }
+
+    /** Placement cannot split a replica, and demands room for one more checkpoint beside it. */
+    private boolean hasDiskForWholeReplicas(RunRecord run, int[] machineIndexes) {
+        RunSpec spec = run.getSpec();
+        int shardCount = spec.getShardCount();
+        long smallestBytes = Math.min(
+                getDiskDemand(run) / shardCount,
+                Arrays.stream(DiskEstimate.estimateReplicaBytes(spec)).min().orElse(0)
+                        + Arrays.stream(spec.stateBytes()).min().orElse(0));
+        return smallestBytes == 0
+                || Arrays.stream(machineIndexes)
+                                .mapToLong(index -> Math.min(
+                                        shardCount, sumUsableDiskBytes(run, new int[] {index}) / smallestBytes))
+                                .sum()
+                        >= (long) shardCount * Math.min(run.submission().getRequiredCopyCount(), freeDiskBytes.length);
+    }
+
+    private boolean hasTotalDisk(RunRecord run, int[] machineIndexes) {
         int copyCount = Math.min(capacity.getCopyCount(run), freeDiskBytes.length);
         long copyBytes = getDiskDemand(run);
         if (sumUsableDiskBytes(run, machineIndexes) >= copyBytes * copyCount) {

@@ -26,8 +26,12 @@ final class StallHistory {
     /** Until the first retry without a sign that the cause has ended. It doubles, since a retry in vain delays other runs. */
     private static final long RETRY_DELAY_NANOS = 300 * SECOND_NANOS;
 
+    /** A smaller growth of the disks' capacity may be an error of its measurement. */
+    private static final double MIN_DISK_GROWTH_FACTOR = 1.125;
+
     private final Map<Long, Entry> entriesByRun = new HashMap<>();
     private Set<NodeIdentity> workers = Set.of();
+    private long diskCapacityBytes;
 
     private static final class Entry {
         final int committedTick;
@@ -42,6 +46,7 @@ final class StallHistory {
         int epoch;
 
         long timeoutNanos;
+        long diskCapacityBytes;
 
         /** Whether no other run committed during the stall either. */
         boolean wasClusterStalled;
@@ -65,6 +70,11 @@ final class StallHistory {
         }
     }
 
+    /** Takes the disk space that runs could use together, which grows when stored data is deleted. */
+    void recordDiskCapacity(long sizeBytes) {
+        diskCapacityBytes = sizeBytes;
+    }
+
     void removeObsoleteEntries(ClusterState state) {
         entriesByRun.entrySet().removeIf(pair -> !isCurrent(state, pair.getKey(), pair.getValue()));
     }
@@ -81,6 +91,9 @@ final class StallHistory {
             } else if (hasNewCommit
                     && entry.wasClusterStalled
                     && (entry.resource == Stall.Resource.DISK || entry.resource == Stall.Resource.MACHINE)) {
+                retryEarly(run, entry);
+            } else if (entry.resource == Stall.Resource.DISK
+                    && (double) diskCapacityBytes > MIN_DISK_GROWTH_FACTOR * (double) entry.diskCapacityBytes) {
                 retryEarly(run, entry);
             }
         }
@@ -128,6 +141,8 @@ final class StallHistory {
         entry.resource = resource;
         entry.epoch = run.ownership().epoch();
         entry.timeoutNanos = nowNanos;
+        entry.diskCapacityBytes =
+                diskCapacityBytes == 0 ? Long.MAX_VALUE : diskCapacityBytes; // 0 unless this process has led.
         entry.wasClusterStalled = isClusterStalled;
     }
 

@@ -1,7 +1,6 @@
 package io.tickgraph.protocol.admission;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -511,18 +510,13 @@ class AdmissionTest {
         assertTrue(countPreemptionsWhileSpillFilesFillTheDisk() > 0);
     }
 
-    /**
-     * Expected to fail: see journal/bug-spilled-rows-deadlock-runs-on-disk.md. The scheduler treats a run of an earlier
-     * release like a sampled jar.
-     */
+    /** The scheduler treats a run of an earlier release like a sampled jar. */
     @Test
     void preemptsOneOfTwoIrreproducibleRunsWhoseSpillFilesFillTheDisk() {
         scenarioVersion--;
-        long preemptionCount = countPreemptionsWhileSpillFilesFillTheDisk();
-        expectFailure(
-                AssertionError.class,
-                "Neither run was pre-empted",
-                () -> assertTrue(preemptionCount > 0, "Neither run was pre-empted"));
+        assertTrue(countPreemptionsWhileSpillFilesFillTheDisk() > 0, "Neither run was pre-empted");
+        assertTrue(fixture.state.runs().stream()
+                .noneMatch(run -> run.lifecycle().suspension() == Lifecycle.Suspension.REPLICAS));
     }
 
     /** Two runs have committed tick 4, and are stalled for 130 s with the spill files of tick 5. */
@@ -651,6 +645,20 @@ class AdmissionTest {
             runSchedulerFor(1);
             assertActiveRuns(tick == 0 ? highId : lowId);
         }
+    }
+
+    @Test
+    void preemptedRunIsRetriedWhenStoredDataIsDeleted() {
+        long highId = submitRun("", Priority.HIGH, 60, 0);
+        long lowId = submitRun("", Priority.LOW, 60, 0);
+        otherDiskBytes = 800 * MIB;
+        scheduleRuns();
+        stallRun(highId, Stall.Resource.DISK);
+        runSchedulerFor(90);
+        assertActiveRuns(lowId);
+        otherDiskBytes = 0;
+        runSchedulerFor(2);
+        assertActiveRuns(highId);
     }
 
     @Test
@@ -796,6 +804,18 @@ class AdmissionTest {
     }
 
     @Test
+    void eventOfTargetNamesItsOwnRecomputation() {
+        long targetId = submitRun(60);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 2));
+        scheduleRuns();
+        assertEquals(
+                "Pre-empted for an export, repair or recovery of this run",
+                fixture.getRun(targetId).activity().events().getLast().detail());
+    }
+
+    @Test
     void exportWaitsForOtherRunsIfItFitsBesideItsTarget() {
         long targetId = submitRun(40);
         submitRun(40);
@@ -854,6 +874,31 @@ class AdmissionTest {
                 .values()
                 .forEach(fixture::applyCommand);
         assertActiveRuns(1, 2);
+    }
+
+    @Test
+    void runWaitsIfTheUnreservedDiskSufficesOnlyInTotal() {
+        submitRun(1);
+        scheduleRuns();
+        fixture.applyCommand(new Command.SubmitRun("replicated", 0, createSpec(1, 100), 3, Optional.empty()));
+        List<WorkerView> workers = IntStream.range(0, 12)
+                .mapToObj(index -> new WorkerView(
+                        new NodeIdentity("worker-" + index, "machine-" + index, "address", 1),
+                        true,
+                        new WorkerCapacity(
+                                1,
+                                100 * MIB,
+                                100 * MIB,
+                                MIB,
+                                MIB,
+                                200 * MIB,
+                                1,
+                                0,
+                                List.of(new WorkerCapacity.RunUsage(1, 0, 800 * MIB, 0)))))
+                .toList();
+        AdmissionPlanner.Plan plan =
+                AdmissionPlanner.planAdmissions(fixture.state, workers, timers, (_, _) -> List.of("worker-0"), 0);
+        assertReason(plan.entriesByRun(), 2, "do not fit into the unreserved disk space");
     }
 
     @Test
