@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,6 +41,29 @@ class BackupTest {
             run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
             run.finishRuns();
             assertEquals(2, run.getRun(1).archive().listBackups().size());
+        }
+    }
+
+    /** Expected to fail: see journal/bug-k16-recovery-on-overloaded-cores.md. The limit is that of the independent check. */
+    @Test
+    void commitsWithinTwoMinutesOnWorkersThatAreOverloadedAfterTheLoss() {
+        try (var run = new ScriptedRun(1, VARIANT, 5)) {
+            run.runUntilTick(LOSS_TICK);
+            for (Host worker : run.cluster.workers) {
+                worker.kill();
+                worker.disk.restoreImage(new TreeMap<>());
+                worker.computeSlowness = 50;
+                worker.start();
+            }
+            run.runFor(SECOND_NANOS);
+            int tick = run.getRun(1).getCommittedTick();
+
+            boolean hasCommit =
+                    run.world.queue.runUntil(() -> run.getRun(1).getCommittedTick() > tick, 120 * SECOND_NANOS);
+
+            expectFailure(AssertionError.class, "No commit", () -> assertTrue(hasCommit, "No commit for 120 s"));
+            run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
+            run.finishRuns();
         }
     }
 
