@@ -11,7 +11,7 @@ was a bug. Where both described correct behaviour, the inexact one was corrected
 | 4 | A commit needs two machines; one machine commits alone | Both pages name the cluster of one machine. A [restart](bug-restart-commits-on-one-machine.md) no longer counts as one |
 | 5 | Healthy shards never roll back; corruption discards every shard's uncommitted ticks | Those ticks may have consumed wrong signals, so their shards are not healthy. No committed tick is undone |
 | 6 | Blobs are checked on every read; their hash is checked at certain times | The table of checks separates the blocks' CRC32C from the SHA-256 |
-| 7 | Only priority stops a run; pre-emption has further causes | Open: P6 does not mention the order of the queue, or a run's own excess |
+| 7 | Only priority stops a run; pre-emption has further causes | P6 lists them. A run that commits within its reservation yields only to one that precedes it, or to its own export. Within a priority that is the order of the queue or of submission, as the promises on backfilling and on jars' memory require. Every other victim is already paused or has outgrown its reservation |
 | 8 | Careless runs halve the speed of others; the slowdown is unbounded | The README has the measured range, and no bound |
 | 9 | A deletion does not affect forks; a lost history of a deleted run is not restored | [Fixed](bug-k8-deleted-parents-history.md) |
 | 10 | Final states stay until their deletion; they are evicted | Every state can still be exported, since only recomputable ones are evicted. The sizing page says so |

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedDisk implements Disk {
     boolean isFull;
     long capacityBytes = 64L << 30;
+    boolean hasDamagedSpillFile;
     double syncFailureProbability;
     boolean isReadOnly;
 
@@ -57,6 +58,10 @@ final class SimulatedDisk implements Disk {
     }
 
     /** Returns the files under {@code directory} whose names are certain to survive a power loss. */
+    Map<String, Inode> getFiles(String directory) {
+        return selectTree(files, directory);
+    }
+
     Map<String, Inode> getDurableFiles(String directory) {
         return selectTree(durableFiles, directory);
     }

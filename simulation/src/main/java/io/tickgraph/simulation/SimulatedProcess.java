@@ -14,6 +14,7 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.heap.PinnedHeap;
+import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,6 +203,9 @@ final class SimulatedProcess implements Environment {
                 | CancellationException
                 | TrackingEngine.InjectedException
                 | SimulatedDisk.PowerLoss failure) {
+            return () -> onFailure.accept(failure);
+        } catch (UnreadableSpillException failure) {
+            world.checkInvariant(host.disk.hasDamagedSpillFile, () -> "An intact spill file was unreadable");
             return () -> onFailure.accept(failure);
         } catch (OutOfMemoryError failure) {
             // Only a worker's own refusal is simulated, not an exhausted heap of this JVM.

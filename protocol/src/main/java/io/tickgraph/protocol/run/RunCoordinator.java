@@ -376,6 +376,7 @@ public final class RunCoordinator {
         barrier.setRouting(routing);
         jobs.setRouting(routing);
         updateReleaseGate(round.view());
+        gate.setExecutedTick(round.view().findLastExecutedTick(round.plan().placement()));
         if (mayAdvance()) {
             auditor.advanceAudit(
                     round.view(),
@@ -395,6 +396,7 @@ public final class RunCoordinator {
                 .filter(worker ->
                         worker.health().isHealthy() && !worker.replicas().isEmpty())
                 .mapToLong(worker -> worker.resources().freeDiskBytes()));
+        archiver.setFreeDiskBytes(gate.getFreeDiskBytesPerCopy());
         view.getWorkers().stream()
                 .filter(worker ->
                         worker.health().isAvailable() && !worker.replicas().isEmpty())

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
@@ -23,6 +24,14 @@ record SignalHolders(
     public void visitBuffers(Consumer<SpillableBytes> visitor) {
         otherBuffers.accept(visitor);
         streamExecutors().forEach(loaded -> loaded.visitBuffers(visitor));
+    }
+
+    @Override
+    public void visitStandbyBuffers(Consumer<SpillableBytes> visitor) {
+        coordinator.getPlacement().memberShards.stream()
+                .filter(shard -> coordinator.getPlacement().hasRole(shard, Role.STANDBY))
+                .flatMap(shard -> Stream.ofNullable(executors.apply(shard)))
+                .forEach(loaded -> loaded.visitBuffers(visitor));
     }
 
     @Override

@@ -82,6 +82,21 @@ class SignalHeapTest {
     }
 
     @Test
+    void reservesDiskOnlyForRecentSpills() throws IOException {
+        var run = new Run(1, Long.MAX_VALUE);
+        run.addBuffers(500);
+        environment.runFor(200_000);
+        long reserveBytes = budget.getSpillReserveBytes(1);
+        assertEquals(500 * BUFFER_BYTES - run.countResidentBytes(), reserveBytes);
+
+        run.buffers.clear();
+        environment.runFor(50_000);
+        assertEquals(reserveBytes, budget.getSpillReserveBytes(1));
+        environment.runFor(70_000);
+        assertEquals(0, budget.getSpillReserveBytes(1));
+    }
+
+    @Test
     void keepsNoObsoleteSignalsOnDiskForUnsealedRows() throws IOException {
         var run = new Run(1, Long.MAX_VALUE);
         for (int index = 0; index < 200; index++) {
@@ -188,6 +203,9 @@ class SignalHeapTest {
         public void visitBuffers(Consumer<SpillableBytes> visitor) {
             buffers.forEach(visitor);
         }
+
+        @Override
+        public void visitStandbyBuffers(Consumer<SpillableBytes> visitor) {}
 
         @Override
         public long countRecordBytes() {

@@ -96,6 +96,11 @@ public final class Archiver {
         rowLimit.setHeapBytes(heapBytes);
     }
 
+    /** Takes the free disk space for one copy of all shards. */
+    public void setFreeDiskBytes(long freeBytes) {
+        rowLimit.setFreeDiskBytes(freeBytes);
+    }
+
     /** Called when a tick has passed the barrier, before the next is released. */
     public void handleCompletedTick(TickMeasurement measurement) {
         if (keepsOutputs()) {

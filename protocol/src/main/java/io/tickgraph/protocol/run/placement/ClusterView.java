@@ -121,6 +121,19 @@ public record ClusterView(
         return false;
     }
 
+    /** Returns the last tick that any primary has executed, or -1. */
+    public int findLastExecutedTick(Placement placement) {
+        return placement.shards().stream()
+                .flatMap(assignment ->
+                        assignment
+                                .findPrimary()
+                                .map(primary -> getWorker(primary).getReplica(assignment.shard()))
+                                .stream())
+                .mapToInt(WorkerState.ReplicaState::lastTick)
+                .max()
+                .orElse(-1);
+    }
+
     /** Returns whether most shards are being rebuilt by processes that have reported no tick of the run. */
     public boolean isRestarting(Placement placement) {
         long coldShardCount = placement.shards().stream()

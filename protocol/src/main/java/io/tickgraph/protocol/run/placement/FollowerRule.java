@@ -164,13 +164,15 @@ final class FollowerRule {
                                                 !sibling.getReplica(other).hasExecutor())));
     }
 
-    /** Admission reserves no memory for optional followers, so they yield to the primaries of other runs. */
+    /** Admission reserves neither memory nor spill files for optional followers, so they yield to primaries. */
     private boolean canFollow(WorkerState worker, WorkerState primary) {
         return worker.health().isAvailable()
                 && worker.resources().isWritable()
                 && !worker.health().hasImpairment(WorkerHealth.Impairment.EXECUTOR)
                 && !(view.requirements().prefersStandbys() && worker.health().isAvoided())
-                && (view.requirements().verifiesAll() || !worker.resources().isMemoryAwaited())
+                && (view.requirements().verifiesAll()
+                        || !(worker.resources().isMemoryAwaited()
+                                || worker.resources().executorLimits().lacksSpillSpace()))
                 && !worker.machine().equals(primary.machine());
     }
 }

@@ -26,6 +26,7 @@ public final class ReleaseGate {
     /** The last tick whose log records {@link #freeDiskBytes} accounts for. */
     private int accountedTick;
 
+    private int executedTick = -1;
     private long lastReleaseNanos;
     private long releasedTick = -1;
     private long logBoundUntilTick = -1;
@@ -51,14 +52,28 @@ public final class ReleaseGate {
         accountedTick = window.getCommitted().tick();
     }
 
+    /**
+     * Takes the last tick that a primary has executed, which is ahead of the barrier at the start of an epoch. Ticks up to
+     * it are not spaced, because that primary's checkpoint cannot truncate its log before their commit.
+     */
+    public void setExecutedTick(int tick) {
+        executedTick = tick;
+    }
+
+    /** Returns the size of which the workers' free disk space holds all copies. */
+    public long getFreeDiskBytesPerCopy() {
+        return (long) ((double) freeDiskBytes / getCopiesPerWorker());
+    }
+
     /** Returns whether the next tick may be released now, and if so counts it and its setup rounds as released. */
     public boolean tryRelease(long nowNanos) {
         if (releasedTick > window.getCompleted().tick()) {
             return true;
         }
-        if (isWindowFull()
-                || mayFillDisks()
-                || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
+        long spacingNanos = window.getCompleted().tick() < executedTick
+                ? 0
+                : (long) (nanosPerLogByte * window.getLastTickLogBytes());
+        if (isWindowFull() || mayFillDisks() || nowNanos - lastReleaseNanos < spacingNanos) {
             logBoundUntilTick = (long) window.getCompleted().tick() + LOG_BOUND_TICK_COUNT;
             return false;
         }

@@ -11,10 +11,7 @@ import java.util.function.Consumer;
 record CapturedResults(
         long runKey, int shard, LogPosition position, long digest, Outbox outbox, List<RetainedRows> unsealedRows) {
     long countBytes() {
-        return outbox.data().getSizeBytes()
-                + unsealedRows.stream()
-                        .mapToLong(rows -> rows.data().getSizeBytes())
-                        .sum();
+        return outbox.data().getSizeBytes() + RetainedRows.countBytes(unsealedRows);
     }
 
     void visitBuffers(Consumer<SpillableBytes> visitor) {

@@ -112,7 +112,8 @@ public final class CheckpointWriter {
                     && !placement.hasRole(shard, Role.AUDITOR)
                     && !pendingByShard.containsKey(shard)
                     && replica.hasStableCheckpoint(replica.getCheckpoint())
-                    && loaded.getPosition().tick() > replica.getCheckpoint().tick()) {
+                    && loaded.getPosition().tick() > replica.getCheckpoint().tick()
+                    && store.hasRoomForRows(shard, loaded.countUnsealedRowBytes())) {
                 candidates.put(shard, loaded);
             }
         }
@@ -154,7 +155,15 @@ public final class CheckpointWriter {
                         handleWriteFailure(failure);
                     }
                 });
-        runners.apply(shard).captureState(run.runKey(), writeCapture, () -> pendingByShard.remove(shard));
+        Consumer<Capture> checkRows = capture -> {
+            // The capture may have waited for a further tick.
+            if (!store.hasRoomForRows(
+                    shard, RetainedRows.countBytes(capture.results().unsealedRows()))) {
+                output.cancelWrite();
+            }
+        };
+        runners.apply(shard)
+                .captureState(run.runKey(), checkRows.andThen(writeCapture), () -> pendingByShard.remove(shard));
     }
 
     private void handleWriteFailure(Throwable failure) {

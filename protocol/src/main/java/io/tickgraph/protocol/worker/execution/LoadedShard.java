@@ -149,6 +149,10 @@ public final class LoadedShard implements AutoCloseable {
         return List.copyOf(unsealedRows);
     }
 
+    long countUnsealedRowBytes() {
+        return RetainedRows.countBytes(unsealedRows);
+    }
+
     long getLastTickNanos() {
         return lastTickNanos;
     }

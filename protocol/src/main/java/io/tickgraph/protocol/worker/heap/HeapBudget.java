@@ -15,6 +15,7 @@ public final class HeapBudget {
     private final PinnedHeap pinnedHeap;
     private final Map<Long, Long> usedBytesByRun = new HashMap<>();
     private final Map<Long, Long> peakSpilledBytesByRun = new HashMap<>();
+    private final Map<Long, Long> intervalPeakBytesByRun = new HashMap<>();
     private long usedBytes;
 
     public HeapBudget(long heapBytes) {
@@ -35,9 +36,10 @@ public final class HeapBudget {
         updateUsage(runId, 0);
         usedBytesByRun.remove(runId);
         peakSpilledBytesByRun.remove(runId);
+        intervalPeakBytesByRun.remove(runId);
     }
 
-    /** Returns the disk that a run's log must leave for the spill files of all runs; 0 if the run has never spilled. */
+    /** Returns the disk that a run's log must leave for the spill files of all runs; 0 if the run has not spilled recently. */
     public long getSpillReserveBytes(long runId) {
         return peakSpilledBytesByRun.getOrDefault(runId, 0L) == 0
                 ? 0
@@ -48,6 +50,13 @@ public final class HeapBudget {
 
     void recordSpilledBytes(long runId, long sizeBytes) {
         peakSpilledBytesByRun.merge(runId, sizeBytes, Math::max);
+        intervalPeakBytesByRun.merge(runId, sizeBytes, Math::max);
+    }
+
+    /** Forgets what the run spilled before the previous call. */
+    void expireSpillPeak(long runId) {
+        peakSpilledBytesByRun.put(runId, intervalPeakBytesByRun.getOrDefault(runId, 0L));
+        intervalPeakBytesByRun.remove(runId);
     }
 
     long getHeapBytes() {

@@ -1,14 +1,20 @@
 package io.tickgraph.protocol.worker.heap;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the signals and unsealed output rows of one run within its share of the {@link HeapBudget}. From three quarters of
@@ -20,6 +26,12 @@ import java.util.function.Consumer;
  */
 public final class SignalHeap {
     private static final long MAX_SPILL_FILE_BYTES = 32L << 20;
+
+    /** The disk stays reserved for a peak of spilled bytes for one to two of these intervals. */
+    private static final long SPILL_PEAK_INTERVAL_NANOS = 60 * SECOND_NANOS;
+
+    /** After a failed spill, the worker takes no optional standby for this long. */
+    private static final long STANDBY_REFUSAL_NANOS = 60 * SECOND_NANOS;
 
     private static final long MIN_SEND_QUEUE_BYTES = 1L << 20;
     private static final long MAX_SEND_QUEUE_BYTES = 32L << 20;
@@ -38,11 +50,15 @@ public final class SignalHeap {
     private long shareBytes;
     private boolean isScanScheduled;
     private boolean isSpilling;
+    private long standbyRefusalEndNanos;
 
     /** The components of a run that hold signals or rows. */
     public interface Holders {
         /** Visits every buffer in use at least once, those that are needed soonest first. */
         void visitBuffers(Consumer<SpillableBytes> visitor);
+
+        /** Visits those of them that standbys hold. */
+        void visitStandbyBuffers(Consumer<SpillableBytes> visitor);
 
         long countRecordBytes();
 
@@ -58,9 +74,11 @@ public final class SignalHeap {
         this.runId = runId;
         this.directory = directory;
         this.holders = holders;
+        standbyRefusalEndNanos = environment.getNanos();
         updateShare();
         environment.scheduleRepeatedly(
                 environment.getSettings().worker().resendIntervalNanos() / 4, this::refreshUsage);
+        environment.scheduleRepeatedly(SPILL_PEAK_INTERVAL_NANOS, () -> budget.expireSpillPeak(runId));
     }
 
     public TaskAdmission getAdmission() {
@@ -115,7 +133,7 @@ public final class SignalHeap {
 
     /** See {@link PinnedHeap#computeLimits}. */
     public ExecutorLimits computeExecutorLimits(PinnedHeap.ExecutorSize size) {
-        return budget.getPinnedHeap().computeLimits(runId, size);
+        return budget.getPinnedHeap().computeLimits(runId, size).withLackOfSpillSpace(lacksSpillSpace());
     }
 
     /** Returns how many bytes the run may queue for each of its peers. Queued frames cannot be spilled, so their sum follows the share. */
@@ -129,6 +147,11 @@ public final class SignalHeap {
 
     public boolean hasSpillFiles() {
         return !spillFiles.isEmpty();
+    }
+
+    /** Returns whether a spill has failed recently, so that standbys must leave the disk to the buffers of primaries. */
+    private boolean lacksSpillSpace() {
+        return environment.getNanos() - standbyRefusalEndNanos < 0;
     }
 
     /** Runs periodically, because memory is freed and other runs take their shares without notice. */
@@ -183,15 +206,39 @@ public final class SignalHeap {
         }
         // If records fill the share, the disk is behind, and spilling the last batches would only delay it further.
         if (scannedBytes > spillThresholdBytes && bufferBytes > shareBytes / 4 && !isSpilling) {
-            // Rows outlive signals, so a file with both would keep obsolete signals on the disk until the next seal.
-            boolean spillsRows = countBytes(selectBuffers(resident, true)) > bufferBytes / 2;
             spillBuffers(
-                    selectBuffers(resident, spillsRows).reversed(),
+                    selectLargestGroup(resident).reversed(),
                     Math.min(MAX_SPILL_FILE_BYTES, bufferBytes - shareBytes / 8));
         }
         allocatedBytesSinceScan = 0;
         updateShare();
         admission.resumeTasks();
+    }
+
+    /**
+     * Groups the buffers by their lifetime, since a file stays until all of its buffers are obsolete. Rows outlive signals,
+     * and a standby may be removed at any time.
+     */
+    private List<SpillableBytes> selectLargestGroup(List<SpillableBytes> buffers) {
+        Set<SpillableBytes> standbyBuffers = collectStandbyBuffers();
+        return buffers.stream().collect(Collectors.partitioningBy(standbyBuffers::contains)).values().stream()
+                .flatMap(group -> Stream.of(selectBuffers(group, false), selectBuffers(group, true)))
+                .max(Comparator.comparingLong(SignalHeap::countBytes))
+                .orElseThrow();
+    }
+
+    private Set<SpillableBytes> collectStandbyBuffers() {
+        var buffers = new HashSet<SpillableBytes>();
+        holders.visitStandbyBuffers(buffers::add);
+        return buffers;
+    }
+
+    /** A write error would move primaries to other disks, so it is reported only once the standbys could have yielded. */
+    private void handleSpillFailure(Throwable failure) {
+        if (lacksSpillSpace() || collectStandbyBuffers().isEmpty()) {
+            directory.recordWriteError(failure);
+        }
+        standbyRefusalEndNanos = environment.getNanos() + STANDBY_REFUSAL_NANOS;
     }
 
     private static long countBytes(List<SpillableBytes> buffers) {
@@ -232,7 +279,7 @@ public final class SignalHeap {
                 },
                 failure -> {
                     file.discardFile();
-                    directory.recordWriteError(failure);
+                    handleSpillFailure(failure);
                     environment.schedule(
                             environment.getSettings().worker().failureBackoffNanos(), () -> isSpilling = false);
                 });

@@ -14,6 +14,11 @@ import java.util.List;
 
 /** Changes the replicas of one run, and keeps their indexes consistent with their files. */
 public final class ReplicaStore {
+    /** The checkpoints of a run may hold output rows of this size, or this fraction of the free disk space. */
+    private static final long MIN_ROW_LIMIT_BYTES = 1 << 20;
+
+    private static final int FREE_BYTES_PER_ROW_BYTE = 8;
+
     private final Environment environment;
     private final RunSpec spec;
     private final CoordinatorView coordinator;
@@ -63,8 +68,20 @@ public final class ReplicaStore {
 
     /** Returns the log size at which {@code shard} is due for a checkpoint, which is lower on a nearly full disk. */
     public long computeLogLimitBytes(int shard) {
-        int replicaCount = Math.max(1, coordinator.getPlacement().memberShards.size());
-        return Math.min(spec.getLogLimitBytes(shard), 1 + directory.getFreeBytes() / (2L * replicaCount));
+        return Math.min(spec.getLogLimitBytes(shard), 1 + directory.getFreeBytes() / (2L * countReplicas()));
+    }
+
+    /**
+     * Returns whether a checkpoint of {@code shard} may hold {@code rowBytes} of unsealed output rows. It keeps them beyond
+     * their seal, so on a nearly full disk it waits for the seal, unless the log that it replaces is larger.
+     */
+    public boolean hasRoomForRows(int shard, long rowBytes) {
+        long limitBytes = Math.max(MIN_ROW_LIMIT_BYTES, directory.getFreeBytes() / FREE_BYTES_PER_ROW_BYTE);
+        return rowBytes <= Math.max(replicas[shard].logBytes, limitBytes / countReplicas());
+    }
+
+    private int countReplicas() {
+        return Math.max(1, coordinator.getPlacement().memberShards.size());
     }
 
     public double computeLogFraction(int shard) {

@@ -29,6 +29,18 @@ class UnsealedRowLimitTest {
         assertEquals(0, limit.computeFillFraction(1));
     }
 
+    @Test
+    void limitsAllShardsByTheFreeDisk() {
+        var limit = new UnsealedRowLimit();
+        limit.setHeapBytes(2048L * MEBIBYTE);
+        limit.setFreeDiskBytes(32L * MEBIBYTE);
+        limit.addTick(createTick(0, 1, 1, 1, 1));
+        limit.addTick(createTick(1, 1, 1));
+
+        assertEquals(1.5, limit.computeFillFraction(-1));
+        assertEquals(0.5, limit.computeFillFraction(0));
+    }
+
     /** Each shard is on a worker of its own. */
     private static TickMeasurement createTick(int tick, int... outputMebibytes) {
         var result = new Frontier.Shard(new LogPosition(tick, 0), 0, tick + 1, new BitSet());
