@@ -201,7 +201,21 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
+    /** A shell expands {@code --people parts/*} to several arguments, of which the option takes only the first. */
+    private void checkNoPathFollowsPeople() {
+        List<String> arguments = spec.commandLine().getParseResult().originalArgs();
+        for (int index = 2; index < arguments.size() && edgePaths.size() > 1; index++) {
+            checkInput(
+                    !arguments.get(index - 2).equals("--people")
+                            || arguments.get(index).startsWith("-"),
+                    "%s could be edges or another part of --people. Quote the pattern or repeat --people for each"
+                            + " part, and put the edge files before the option.",
+                    arguments.get(index));
+        }
+    }
+
     private ImportOptions buildOptions() {
+        checkNoPathFollowsPeople();
         checkInput(!(directed && undirected), "--directed and --undirected are mutually exclusive.");
         checkInput(
                 !(usesDecimalComma && usesDecimalPoint), "--decimal-comma and --decimal-point are mutually exclusive.");

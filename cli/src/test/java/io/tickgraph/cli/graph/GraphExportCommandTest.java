@@ -31,7 +31,7 @@ class GraphExportCommandTest {
                 source,target,weight,layer
                 007,7,1e-9,Home
                 NA,@ann,0.1,home
-                #tag,"a,""b",2,+65y
+                "#tag","a,""b",2,+65y
                 '=1,'=1,2,
                 '=1,'=1,2,
                 """);

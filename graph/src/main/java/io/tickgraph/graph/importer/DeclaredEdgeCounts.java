@@ -35,6 +35,9 @@ final class DeclaredEdgeCounts {
      * declared are valid, because some files count both directions of an edge once.
      */
     void checkCounts() {
+        if (repeatsTotalCount()) {
+            return;
+        }
         long rowCount = 0;
         for (int index = parts.size() - 1; index >= 0; index--) {
             rowCount += rowCounts.get(index).sum();
@@ -49,6 +52,14 @@ final class DeclaredEdgeCounts {
                 rowCount = 0;
             }
         }
+    }
+
+    /** Returns whether every part has rows, and declares exactly the rows of all parts. */
+    private boolean repeatsTotalCount() {
+        var totalCount =
+                OptionalLong.of(rowCounts.stream().mapToLong(LongAdder::sum).sum());
+        return rowCounts.stream().allMatch(count -> count.sum() > 0)
+                && parts.stream().map(this::findDeclaredCount).allMatch(totalCount::equals);
     }
 
     private OptionalLong findDeclaredCount(Table part) {

@@ -14,13 +14,12 @@ import io.tickgraph.graph.table.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 
 /** Reads an EpiHiper text network: a line of JSON, a header, and one directed contact per row. */
 final class EpiHiperReader {
@@ -29,7 +28,7 @@ final class EpiHiperReader {
 
     private final Table table;
     private final JsonNode metadata;
-    private final Map<String, String> activityNames = new HashMap<>();
+    private final EpiHiperActivities activities;
     private final IdParser idParser;
     private final IdColumn sourceColumn;
     private final IdColumn targetColumn;
@@ -42,23 +41,18 @@ final class EpiHiperReader {
     private final boolean usesDuration;
     private final double timeResolution;
 
-    private EpiHiperReader(Path file, ImportContext context) throws IOException {
+    private EpiHiperReader(Path file, ImportContext context, ConcurrentMap<List<String>, String> activityNames)
+            throws IOException {
         ImportOptions options = context.options();
         metadata = readMetadata(options.toTextFile(file));
         timeResolution = metadata.path("timeResolution").asDouble();
         if (!(timeResolution > 0)) {
             throw Row.createError(file, 1, "the JSON line of an EpiHiper network needs a positive timeResolution.");
         }
-        JsonNode features = metadata.path("activityEncoding").path("features");
-        for (int feature = 0; feature < features.size(); feature++) {
-            JsonNode values = features.path(feature).path("enums");
-            for (int value = 0; value < values.size(); value++) {
-                activityNames.put(
-                        (feature + 1) + ":" + (value + 1),
-                        values.path(value).path("id").asText());
-            }
-        }
-        activityNames.put("", features.path(0).path("default").asText());
+        activities = new EpiHiperActivities(
+                metadata.path("activityEncoding").path("features"),
+                activityNames,
+                !ImportOptions.NO_COLUMN.equals(options.layerColumn));
         table = new TableOpener(context)
                 .openEdgeTable(
                         file, ImportFormat.EPIHIPER, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
@@ -83,8 +77,9 @@ final class EpiHiperReader {
 
     static EdgeCollector readEdges(List<Path> files, ImportContext context) throws IOException {
         List<EpiHiperReader> parts = new ArrayList<>();
+        var activityNames = new ConcurrentHashMap<List<String>, String>();
         for (Path file : files) {
-            parts.add(new EpiHiperReader(file, context));
+            parts.add(new EpiHiperReader(file, context, activityNames));
         }
         var collector = new EdgeCollector(context, context.options().isDirected(true), true, true);
         var inactiveCount = new LongAdder();
@@ -176,27 +171,14 @@ final class EpiHiperReader {
     private String readLayer(Row row) {
         if (layerColumn >= 0) {
             boolean isActivity = layerColumn == sourceActivityColumn || layerColumn == targetActivityColumn;
-            return isActivity ? decodeActivity(row, layerColumn) : row.getField(layerColumn);
+            return isActivity ? activities.decodeActivity(row, layerColumn) : row.getField(layerColumn);
         }
-        String source = decodeActivity(row, sourceActivityColumn);
-        String target = decodeActivity(row, targetActivityColumn);
+        String source = activities.decodeActivity(row, sourceActivityColumn);
+        String target = activities.decodeActivity(row, targetActivityColumn);
         int order = source.compareTo(target);
         if (order == 0) {
             return source;
         }
         return order < 0 ? source + "_" + target : target + "_" + source;
-    }
-
-    /** Decodes {@code feature:value} pairs, which are counted from 1 and separated by {@code |}. */
-    private String decodeActivity(Row row, int column) {
-        String name = activityNames.get(row.getField(column));
-        if (name != null) {
-            return name;
-        }
-        List<String> codes = List.of(row.getField(column).split("\\|", -1));
-        if (!activityNames.keySet().containsAll(codes)) {
-            throw row.createFieldError(column, "the activity", "is not defined by activityEncoding in line 1.");
-        }
-        return codes.stream().map(activityNames::get).collect(Collectors.joining("."));
     }
 }

@@ -39,7 +39,8 @@ final class TableOpener {
         if (InputFiles.isParquet(file)) {
             return openParquet(file);
         }
-        int skippedLineCount = format == ImportFormat.EPIHIPER ? 1 : options.skippedLineCount;
+        int skippedLineCount =
+                format == ImportFormat.EPIHIPER ? Math.max(1, options.skippedLineCount) : options.skippedLineCount;
         Optional<Table> networkXTable = NetworkXTable.tryOpen(options.toTextFile(file), skippedLineCount);
         if (networkXTable.isPresent()) {
             return PartitionedTable.addPartitionColumns(networkXTable.get());

@@ -26,6 +26,11 @@ record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long 
         return firstLineNumber + boundaries.getInt(3 * recordIndex + 2);
     }
 
+    /** Returns false if the record is known to be one line. */
+    boolean mayHaveLineBreak(int recordIndex) {
+        return recordIndex + 1 == getRecordCount() || getLineNumber(recordIndex + 1) > getLineNumber(recordIndex) + 1;
+    }
+
     String getText(int recordIndex) {
         int start = boundaries.getInt(3 * recordIndex);
         return new String(bytes, start, boundaries.getInt(3 * recordIndex + 1) - start, StandardCharsets.UTF_8);

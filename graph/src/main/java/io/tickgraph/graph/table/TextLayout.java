@@ -162,6 +162,12 @@ public record TextLayout(
                 && TextSample.splitLine(line, delimiter).length == columnCount;
     }
 
+    /** Returns whether {@code record} has several lines, each of which is a row without its quotes. */
+    boolean mayBeJoinedRows(String record) {
+        List<String> lines = record.lines().filter(line -> !line.isBlank()).toList();
+        return lines.size() > 1 && lines.stream().allMatch(line -> hasUnspacedFields(line.replace("\"", "")));
+    }
+
     /**
      * Returns whether line 1 is read as data although it could be the default header of pandas: 0, 1, ... pandas seldom
      * separates with spaces, so there a 0 or 1 below suffices as evidence of data.

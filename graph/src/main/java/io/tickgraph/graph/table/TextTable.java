@@ -22,7 +22,7 @@ public final class TextTable implements Table {
         AMBIGUOUS_IF_LIKE_ROW,
         /** The first column may hold text ids. */
         DATA_IF_WELL_FORMED,
-        /** The first column holds text ids, so a line such as "# 1,b" is ambiguous. */
+        /** The first column holds text ids, so a line such as "#a,b" is ambiguous, unless all rows start so. */
         TEXT_IDS
     }
 
@@ -149,6 +149,11 @@ public final class TextTable implements Table {
                                 row.fields().length,
                                 Row.quoteText(chunk.getText(index))));
             }
+            // Stored runs parse their tables, which are in memory, again.
+            if (file.text() == null && chunk.mayHaveLineBreak(index) && layout.mayBeJoinedRows(chunk.getText(index))) {
+                throw row.createError("the quoted field spans lines that could be rows between two stray quotes."
+                        + " Remove the quotes, or the line breaks between them.");
+            }
             if (!repeatsHeader(row)) {
                 if (file.hasEscapedFormulas()) {
                     Arrays.asList(row.fields()).replaceAll(FormulaEscape::unescapeText);
@@ -174,7 +179,10 @@ public final class TextTable implements Table {
         } else if (commentRule == CommentRule.AMBIGUOUS_IF_LIKE_ROW) {
             isAmbiguous = layout.mayBeRow(line);
         } else if (layout.mayBeRow(line)) {
-            return false;
+            if (commentRule != CommentRule.TEXT_IDS || layout.sampleRows().isEmpty()) {
+                return false;
+            }
+            isAmbiguous = true;
         } else {
             isAmbiguous = commentRule == CommentRule.TEXT_IDS && layout.hasUnspacedFields(line);
         }

@@ -41,6 +41,30 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void importsNoRowWithTextIdsThatIsCommentedOut() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\n#a,#b\n#b,#c\n");
+        options.idType = IdType.TEXT;
+        assertEquals(List.of("#a>#b", "#b>#c"), importEdges(options));
+        for (String line : List.of("#P2,P3", "%P2,P3")) {
+            writeFile("edges.csv", "source,target\nP1,P2\n" + line + "\n");
+            assertRejected(options, "line 3", "comment or data");
+        }
+    }
+
+    @Test
+    void rejectsRowsThatTwoStrayQuotesJoin() throws IOException {
+        assertRejected(
+                createDirectedOptions("source,target,note\n1,2,\"\n2,3,home\r\n\n3,4,\"\n4,5,work\n"),
+                "line 2",
+                "stray quotes");
+        assertRejected(createDirectedOptions("note,source,target\nx,1,2\n\"a,2,3\nb\",3,4"), "line 3", "stray quotes");
+        assertEquals(
+                List.of("1>2", "2>3"),
+                importEdges(
+                        createDirectedOptions("source,target,note\n1,2,\"home\nthen, later, work\"\n2,3,\"a\nb\"\n")));
+    }
+
+    @Test
     void dropsNoRowWithTextIds() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\na,b\n# note, ignored\n\"#\",b\n\"# 1\",b\n");
         options.idType = IdType.TEXT;

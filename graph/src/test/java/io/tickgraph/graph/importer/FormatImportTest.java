@@ -111,6 +111,35 @@ final class FormatImportTest extends ImportFixture {
     }
 
     @Test
+    void skipsLinesOfAnEpiHiperNetwork() throws IOException {
+        List<String> expected = importEdges(createOptions("network.txt", EPIHIPER));
+        ImportOptions options =
+                createOptions("network.txt", EPIHIPER.replace("targetPID", "9,1:1,8,1:1,50,77,1,1\ntargetPID"));
+        options.skippedLineCount = 2;
+        assertEquals(expected, importEdges(options));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1:2,1:2|2:1", "1:2|2:2,2:2|1:2", "'',1:1|2:1"})
+    void rejectsTwoLayersForOneEpiHiperActivity(String first, String second) throws IOException {
+        String network = """
+                {"timeResolution":1,"activityEncoding":{"features":[\
+                {"default":"work","enums":[{"id":"work"},{"id":"school"}]},\
+                {"default":"indoor","enums":[{"id":"indoor"},{"id":"outdoor"}]}]}}
+                targetPID,targetActivity,sourcePID,sourceActivity,duration
+                1,%1$s,2,%1$s,1
+                2,%2$s,1,%2$s,1
+                """;
+        assertEquals(
+                List.of("1>2 weight=1.0 layer='school.outdoor'", "2>1 weight=1.0 layer='school'"),
+                importEdges(createOptions("network.txt", network.formatted("1:2", "1:2|2:2"))));
+        ImportOptions options = createOptions("network.txt", network.formatted(first, second));
+        assertRejected(options, "line 4", "same activity");
+        options.layerColumn = ImportOptions.NO_COLUMN;
+        assertEquals(2, importEdges(options).size());
+    }
+
+    @Test
     void takesNoEpiHiperColumnFromAnEnclosingDirectory() throws IOException {
         String unweighted = EPIHIPER.replace(",weight", ",other");
         assertRejected(createOptions("weight=0.5/network.txt", unweighted), "directory weight=", "--weight-column");

@@ -19,6 +19,14 @@ final class PartsImportTest extends ImportFixture {
     }
 
     @Test
+    void acceptsPartsThatEachDeclareTheEdgesOfTheWholeGraph() throws IOException {
+        String comment = "# Nodes: 4 Edges: 3\n";
+        assertEquals(List.of("1>2", "2>3", "3>4"), importEdges(createParts(comment + "1 2\n2 3\n", comment + "3 4\n")));
+        assertRejected(createParts(comment + "1 2\n", comment + "3 4\n"), "declares 3 edges");
+        assertRejected(createParts(comment + "1 2\n2 3\n3 4\n", comment), "part-1", "declares 3 edges");
+    }
+
+    @Test
     void rejectsPartsOfDifferentKonectKinds() throws IOException {
         assertRejected(createParts("% asym unweighted\n1 2\n", "% bip unweighted\n1 2\n"), "part-1", "bip");
         assertRejected(createParts("1 2\n", "% bip unweighted\n1 2\n"), "part-1", "bip");

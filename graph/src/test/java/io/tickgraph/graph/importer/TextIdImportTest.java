@@ -62,21 +62,7 @@ final class TextIdImportTest extends ImportFixture {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "NA",
-                "None",
-                "inf",
-                "Total",
-                "#REF!",
-                "#tag",
-                "?",
-                "(1",
-                "1 200",
-                "1.5",
-                "1.200.300",
-                "a\u200b",
-                "１２"
-            })
+            strings = {"NA", "None", "inf", "Total", "#REF!", "?", "(1", "1 200", "1.5", "1.200.300", "a\u200b", "１２"})
     void requiresOptionForIdThatMayBeAnError(String id) throws IOException {
         ImportOptions options = createDirectedOptions("source,target\na,b\n" + id + ",b\n");
         assertRejected(options, "line 3", "--ids text");
@@ -102,7 +88,7 @@ final class TextIdImportTest extends ImportFixture {
         assertRejected(createDirectedOptions("a,b\nfrom,to\nc,d\n"), "line 1", "title");
         assertRejected(createDirectedOptions("source,target\na,b\nsource,target\n"), "line 3", "repeated header");
         assertRejected(createDirectedOptions("#a,b\nb,c\nc,d\n"), "line 1", "comment or data");
-        assertRejected(createDirectedOptions("1,2\n#a,b\n2,c\n"), "line 2", "--ids text");
+        assertRejected(createDirectedOptions("1,2\n#a,b\n2,c\n"), "line 2", "comment or data");
         assertRejected(createDirectedOptions("A1,Ward 1\nA2,Ward 2\n"), "line 1", "--delimiter");
     }
 

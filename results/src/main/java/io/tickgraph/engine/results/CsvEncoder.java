@@ -69,6 +69,14 @@ final class CsvEncoder implements BlockEncoder {
                 : CsvWriter.encodeText(new String(text, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
     }
 
+    /** A line that starts with % could be a comment to the importer. */
+    private static byte[] encodeFirstField(byte[] text) {
+        byte[] encoded = encodeText(text);
+        return encoded[0] == '%'
+                ? ('"' + new String(encoded, StandardCharsets.UTF_8) + '"').getBytes(StandardCharsets.UTF_8)
+                : encoded;
+    }
+
     private static boolean[] listPlainCharacters() {
         boolean[] isPlain = new boolean[1 << Byte.SIZE];
         for (char character = 0; character <= 'z'; character++) {
@@ -93,7 +101,11 @@ final class CsvEncoder implements BlockEncoder {
             for (int column = 0; column < types.length; column++) {
                 if (types[column] == SqlType.VARCHAR) {
                     texts[column] = cachesByColumn
-                            .computeIfAbsent(column, key -> new TextCache(formats.get(key), CsvEncoder::encodeText))
+                            .computeIfAbsent(
+                                    column,
+                                    key -> new TextCache(
+                                            formats.get(key),
+                                            key == 0 ? CsvEncoder::encodeFirstField : CsvEncoder::encodeText))
                             .findEntries(values, start + column, types.length, rowCount);
                 }
             }
