@@ -12,17 +12,18 @@ final class HistoryChecker {
     private final OrderChecker order;
     private final PauseChecker pauses;
     private final ProgressChecker progress;
+    private final UnreadableTickChecker unreadableTicks;
     private long operationCount;
     private long failedOperationCount;
     private long latestStatusNanos = -1;
     private Response.@Nullable Status latestStatus;
-    private @Nullable Operation lastDataFailure;
 
     /** With an empty {@code reference}, P1 is not checked. {@code listener} receives the first violations at once. */
     HistoryChecker(
             List<ReferenceTick> reference, ProgressChecker.Timeouts timeouts, Consumer<Violations.Violation> listener) {
         violations = new Violations(listener);
         ticks = new TickChecker(reference, violations);
+        unreadableTicks = new UnreadableTickChecker(violations);
         order = new OrderChecker(violations);
         pauses = new PauseChecker(violations);
         progress = new ProgressChecker(timeouts, violations);
@@ -34,7 +35,7 @@ final class HistoryChecker {
         if (operation.response() instanceof Response.Failure failure) {
             failedOperationCount++;
             if (failure.httpStatus() == 424 || failure.httpStatus() == 500) {
-                lastDataFailure = operation;
+                unreadableTicks.recordFailure(operation, order.getHighestTick(), ticks.getReadTickCount());
             }
         } else if (operation.response() instanceof Response.Status status
                 && (status.state().isTerminal() || operation.invocationNanos() > latestStatusNanos)) {
@@ -53,13 +54,8 @@ final class HistoryChecker {
             throw new InvalidInputException("The history has no status of the run, so no promise can be checked");
         }
         pauses.checkResumptions();
-        int unreadCount = latestStatus.committedTick() + 1 - ticks.getReadTickCount();
-        if (lastDataFailure != null && latestStatus.state().isTerminal() && unreadCount > 0) {
-            violations.addViolation(
-                    Promise.P3,
-                    lastDataFailure,
-                    unreadCount + " committed ticks could not be read: " + lastDataFailure.response());
-        }
+        ticks.checkCounterNames(latestStatus.finalTick());
+        unreadableTicks.checkTicksRead(latestStatus.state(), ticks.getReadTickCount());
         return new CheckReport(
                 latestStatus.state(),
                 latestStatus.reason(),

@@ -29,6 +29,14 @@ record ReferenceTick(String digest, Map<String, Long> counters) {
                         .allMatch(counter -> counter.getValue().equals(values.getOrDefault(counter.getKey(), 0L)));
     }
 
+    /** Returns the counters of {@code tick} that this row lacks. A row with only a digest lacks none. */
+    List<String> listMissingCounters(CommittedTick tick) {
+        return tick.counters().keySet().stream()
+                .filter(name -> !counters.isEmpty() && !counters.containsKey(CsvWriter.encodeText(name)))
+                .sorted()
+                .toList();
+    }
+
     /** Reads {@code path}, which is a {@code ticks.csv} or its directory. The index of an element is its tick. */
     static List<ReferenceTick> readFile(Path path) throws IOException {
         Path file = Files.isDirectory(path) ? path.resolve("ticks.csv") : path;

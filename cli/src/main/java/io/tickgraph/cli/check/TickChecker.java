@@ -12,6 +12,8 @@ final class TickChecker {
     private final Violations violations;
     private final Map<Integer, CommittedTick> firstReads = new HashMap<>();
     private int comparedTickCount;
+    private int highestReadTick = -1;
+    private @Nullable Operation highestRead;
 
     TickChecker(List<ReferenceTick> reference, Violations violations) {
         this.reference = reference;
@@ -42,9 +44,28 @@ final class TickChecker {
             } else if (tick.tick() < reference.size()) {
                 comparedTickCount++;
             }
+            if (tick.tick() > highestReadTick) {
+                highestReadTick = tick.tick();
+                highestRead = operation;
+            }
             compareWithReference(operation, tick);
             checkSignalCounts(operation, firstReads.get(tick.tick() - 1), tick);
             checkSignalCounts(operation, tick, firstReads.get(tick.tick() + 1));
+        }
+    }
+
+    /** Ends the history. Earlier ticks may be those of a fork's parent, whose counters the fork need not keep. */
+    void checkCounterNames(int finalTick) {
+        CommittedTick tick = firstReads.get(finalTick);
+        if (tick == null || highestRead == null || finalTick >= reference.size()) {
+            return;
+        }
+        List<String> names = reference.get(finalTick).listMissingCounters(tick);
+        if (!names.isEmpty()) {
+            violations.addViolation(
+                    Promise.P1,
+                    highestRead,
+                    "tick " + finalTick + " has the counters " + names + ", which the reference lacks");
         }
     }
 

@@ -111,6 +111,34 @@ class HistoryCheckerTest {
         assertViolated(remainUnread ? new Promise[] {Promise.P3} : new Promise[0]);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PAUSED,0,true", "RUNNING,5000,true", "RUNNING,0,false"})
+    void rejectsUnreadableTicksOfAnUnfinishedRun(RunState state, int failureMillis, boolean isViolation) {
+        addStatus(state, USER_PAUSE, 50);
+        addResponse(new Response.Failure(424, "a history blob is lost"));
+        nowMillis += failureMillis;
+        addResponse(new Response.Failure(424, "a history blob is lost"));
+        assertViolated(isViolation ? new Promise[] {Promise.P3} : new Promise[0]);
+    }
+
+    @Test
+    void attributesNoUnreadTickToAFailureBeforeItsCommit() {
+        addRunning(10);
+        addResponse(new Response.Failure(500, "transient"));
+        addTicks(0, 50, 10);
+        addStatus(RunState.COMPLETED, "", FINAL_TICK);
+        assertViolated();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, FINAL_TICK})
+    void rejectsCounterThatTheReferenceLacksUnlessAForkCanHaveDroppedIt(int tick) {
+        addStatus(RunState.COMPLETED, "", FINAL_TICK);
+        addTick(new CommittedTick(
+                tick, createTick(tick).digest(), Map.of("updated", (long) tick, "doses", 5L), tick + 1, tick, 1));
+        assertViolated(tick == FINAL_TICK ? new Promise[] {Promise.P1} : new Promise[0]);
+    }
+
     @Test
     void rejectsSkippedTick() {
         addResponse(new Response.Ticks(0, 2, List.of(createTick(0), createTick(2))));
