@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.Trigger;
@@ -25,24 +26,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The table {@code activations}, with a row whenever an intervention with a threshold starts or stops in a group. Only a
  * vertex can write a row, so the one person in {@code reporter} stays active.
+ *
+ * @param isAddedByFork whether the first tick has a start row for each intervention that is already active
  */
 record Activations(
         RowTable table,
         Sample reporter,
         List<VertexAttribute> attributes,
-        BySendingTick<Map<Integer, Activity>> activitiesByIndex) {
+        BySendingTick<Map<Integer, Activity>> activitiesByIndex,
+        boolean isAddedByFork) {
     /** Returns null if the scenario does not have the table. */
     static @Nullable Activations declareTable(Configuration configuration) {
         ModelBuilder builder = configuration.builder();
         Stage stage = configuration.stage();
-        List<VertexAttribute> attributes = stage.listLineage().stream()
-                .flatMap(ancestor -> InterventionEntry.listEntries(ancestor).stream())
-                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry)))
-                .distinct()
-                .toList();
-        if (!stage.model().get("outputs").get("activations").asBooleanOr(!attributes.isEmpty())) {
+        if (!hasTable(stage)) {
             return null;
         }
+        List<VertexAttribute> attributes = listAttributes(stage);
         var columns = new ArrayList<>(List.of(Column.ofInteger("intervention")));
         attributes.forEach(attribute -> columns.add(
                 attribute.type() == ValueType.CATEGORY
@@ -53,15 +53,46 @@ record Activations(
                 builder.addRowTable("activations", "", columns),
                 builder.addSample("activations", 1, _ -> true),
                 attributes,
-                BySendingTick.declareRules(configuration, Activations::declareActivities));
+                BySendingTick.declareRules(configuration, Activations::declareActivities),
+                stage.hasFourthVersion()
+                        && stage.listLineage().stream()
+                                .filter(ancestor -> ancestor.firstTick() < stage.firstTick())
+                                .noneMatch(Activations::hasTable));
+    }
+
+    private static boolean hasTable(Stage stage) {
+        return stage.model()
+                .get("outputs")
+                .get("activations")
+                .asBooleanOr(!listAttributes(stage).isEmpty());
+    }
+
+    private static List<VertexAttribute> listAttributes(Stage stage) {
+        return stage.listLineage().stream()
+                .flatMap(ancestor -> InterventionEntry.listEntries(ancestor).stream())
+                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry)))
+                .distinct()
+                .toList();
     }
 
     private static Map<Integer, Activity> declareActivities(Configuration configuration) {
         return InterventionEntry.listEntries(configuration.stage()).stream()
-                .filter(entry -> entry.table().get("threshold").isPresent())
+                .filter(entry -> hasThreshold(entry.table()) || continuesWithoutThreshold(entry))
                 .collect(Collectors.toMap(
                         InterventionEntry::index,
-                        entry -> Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER)));
+                        entry -> hasThreshold(entry.table())
+                                ? Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER)
+                                : new Activity(entry.parseTicks())));
+    }
+
+    private static boolean hasThreshold(Parameter table) {
+        return table.get("threshold").isPresent();
+    }
+
+    /** Returns whether a fork removed the threshold of {@code entry}, which has none. */
+    private static boolean continuesWithoutThreshold(InterventionEntry entry) {
+        int removalTick = entry.findChangeTick(table -> Boolean.toString(hasThreshold(table)));
+        return removalTick > entry.findChangeTick(_ -> "") && entry.stage().hasFourthVersionIn(removalTick);
     }
 
     /** Must be called at most once per person and tick, and for everyone in the first tick of a stage. */
@@ -76,7 +107,9 @@ record Activations(
 
     private void writeChanges(Vertex person) {
         person.stayActive();
-        Set<long[]> previous = listActiveRows(person, person.getTick() - 1);
+        Set<long[]> previous = isAddedByFork && person.getTick() == activitiesByIndex.firstTick()
+                ? Set.of()
+                : listActiveRows(person, person.getTick() - 1);
         Set<long[]> current = listActiveRows(person, person.getTick());
         Stream.concat(previous.stream(), current.stream())
                 .filter(row -> previous.contains(row) != current.contains(row))
@@ -94,7 +127,9 @@ record Activations(
             Trigger trigger = activity.trigger();
             GroupLevel level = activity.level();
             if (level == null) {
-                if (trigger != null && (isCurrent ? person.isActive(trigger) : person.wasActive(trigger))) {
+                if (trigger == null
+                        ? activity.ticks().containsTick(tick)
+                        : (isCurrent ? person.isActive(trigger) : person.wasActive(trigger))) {
                     rows.add(createRow(index, null, 0));
                 }
             } else if (activity.ticks().containsTick(tick)) {
