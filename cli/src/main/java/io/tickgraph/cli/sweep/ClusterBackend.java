@@ -2,6 +2,7 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.ClusterUnavailableException;
+import io.tickgraph.cli.client.NotFoundException;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.RunWatcher;
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes runs on a cluster. Request ids follow from the inputs, so a repeated sweep attaches to its earlier runs. */
@@ -35,6 +38,7 @@ final class ClusterBackend implements RunBackend {
     private final Consumer<String> messageListener;
     private final int parallelism;
     private final String graphId;
+    private final IORunnable graphUpload;
     private final RunLabels labels;
     private final String requestIdPrefix;
 
@@ -44,9 +48,11 @@ final class ClusterBackend implements RunBackend {
     /** The runs that existed then. A fork among them does not need its parent, which may have been deleted. */
     private final Map<String, Long> earlierRunIdsByRequestId;
 
+    /** {@code graphUpload} uploads the graph again if the cluster lacks it. */
     ClusterBackend(
             ClusterClient client,
             String graphId,
+            IORunnable graphUpload,
             String sweepId,
             RunLabels labels,
             Consumer<String> messageListener,
@@ -55,6 +61,7 @@ final class ClusterBackend implements RunBackend {
         this.client = client;
         this.messageListener = messageListener;
         this.graphId = graphId;
+        this.graphUpload = graphUpload;
         this.labels = labels;
         parallelism = requestedParallelism != null
                 ? requestedParallelism
@@ -172,8 +179,14 @@ final class ClusterBackend implements RunBackend {
         RunLabels taskLabels = labels.withSource(task.source());
         RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
         if (forkPoint == null) {
-            return client.submitRun(requestId, graphId, task.scenario(), false, taskLabels)
-                    .runId();
+            IOSupplier<RunStatus> submission =
+                    () -> client.submitRun(requestId, graphId, task.scenario(), false, taskLabels);
+            try {
+                return submission.get().runId();
+            } catch (NotFoundException _) {
+                restoreGraph();
+                return submission.get().runId();
+            }
         }
         Long earlierRunId = earlierRunIdsByRequestId.get(requestId);
         return earlierRunId != null
@@ -185,6 +198,13 @@ final class ClusterBackend implements RunBackend {
                                 task.scenario(),
                                 taskLabels)
                         .runId();
+    }
+
+    /** Until this sweep has a run, another sweep's {@code --delete-runs} can delete the graph. */
+    private synchronized void restoreGraph() throws IOException {
+        if (client.listGraphs().stream().noneMatch(graph -> graph.graphId().equals(graphId))) {
+            graphUpload.run();
+        }
     }
 
     private String createRequestId(RunTask task) {

@@ -11,6 +11,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -24,6 +25,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class RunStore {
     static final String DIRECTORY_NAME = "runs";
 
+    private static final String ID_FILE_NAME = ".sweep-id";
     private static final int HASH_LENGTH = 20;
 
     private final Path directory;
@@ -79,23 +81,44 @@ final class RunStore {
     /**
      * Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. The id
      * is bound to the directory's inode, so a renamed directory keeps it, and a copy has no claim to the original's runs.
+     * A snapshot of the file system has the same inode number, so the directory's last path is recorded too.
      */
     String readSweepId() throws IOException {
-        Path path = directory.resolve(".sweep-id");
         String inode = Files.getAttribute(directory, "unix:ino").toString();
-        List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
-        if (lines.size() == 2 && lines.getLast().equals(inode)) {
-            return lines.getFirst();
-        }
-        if (!lines.isEmpty()) {
+        List<String> lines = readIdLines(directory);
+        boolean ownsId = lines.size() > 1 && lines.get(1).equals(inode) && !hasOriginal(lines);
+        if (!ownsId && !lines.isEmpty()) {
             System.err.println(directory + " is a copy, or an earlier release created it."
                     + " The runs that were submitted for it before stay on the cluster.");
         }
-        String sweepId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-        try (var file = new PendingFile(path)) {
-            Files.write(file.getPartialPath(), List.of(sweepId, inode));
-            file.commitFile();
+        String sweepId = ownsId ? lines.getFirst() : HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+        List<String> newLines =
+                List.of(sweepId, inode, directory.toRealPath().toUri().toString());
+        if (!newLines.equals(lines)) {
+            try (var file = new PendingFile(directory.resolve(ID_FILE_NAME))) {
+                Files.write(file.getPartialPath(), newLines);
+                file.commitFile();
+            }
         }
         return sweepId;
+    }
+
+    /** Returns whether the path in {@code idLines} is another directory that still has their id. */
+    private boolean hasOriginal(List<String> idLines) throws IOException {
+        if (idLines.size() < 3) {
+            return false;
+        }
+        Path original;
+        try {
+            original = Path.of(URI.create(idLines.get(2)));
+        } catch (IllegalArgumentException damagedLine) {
+            return true; // A new id has no claim to any run.
+        }
+        return readIdLines(original).contains(idLines.getFirst()) && !Files.isSameFile(original, directory);
+    }
+
+    private static List<String> readIdLines(Path runsDirectory) throws IOException {
+        Path file = runsDirectory.resolve(ID_FILE_NAME);
+        return Files.exists(file) ? Files.readAllLines(file) : List.of();
     }
 }

@@ -124,6 +124,7 @@ public final class SweepCommand implements Callable<Integer> {
             var backend = new ClusterBackend(
                     client,
                     graphId,
+                    () -> uploadGraph(client, models, store, sweep.countRuns()),
                     store.readSweepId(),
                     labels.parseLabels(),
                     progressBar::printMessage,

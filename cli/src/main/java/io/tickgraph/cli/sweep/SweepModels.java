@@ -143,19 +143,41 @@ final class SweepModels {
 
     private void validateVariant(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
         try {
-            ModelDefinition model;
-            if (sweep.forkRule().isPresent()) {
-                // The tick of a threshold is not known yet; what is refused at tick 0 is refused at every tick.
-                model = loadModel(variant.scenario().asForkOf(group.parent(), group.forkTick()));
-                model.checkForkOf(loadModel(group.parent()));
-            } else {
-                model = loadModel(variant.scenario());
-            }
+            ModelDefinition model = sweep.forkRule()
+                    .map(rule -> switch (rule) {
+                        case Sweep.ForkAtTick _ -> loadFork(group, variant, group.forkTick());
+                        case Sweep.ForkAtThreshold _ -> loadForkAtThreshold(group, variant);
+                    })
+                    .orElseGet(() -> loadModel(variant.scenario()));
             modelsByVariant.put(new VariantKey(group, variant), model);
             counterNames.addAll(listNames(model.counters()));
         } catch (InvalidInputException exception) {
             throw new InvalidInputException("Scenario '" + variant.name() + "': " + exception.getMessage(), exception);
         }
+    }
+
+    /**
+     * The tick is not known yet, and each fork is checked again at its own. A fork that is refused at tick 0 may be valid
+     * later, such as after the end of a vaccination.
+     */
+    private ModelDefinition loadForkAtThreshold(Sweep.Group group, Sweep.Variant variant) {
+        try {
+            return loadFork(group, variant, 0);
+        } catch (InvalidInputException refusal) {
+            int finalTick =
+                    Math.min(group.parent().getFinalTick(), variant.scenario().getFinalTick());
+            try {
+                return loadFork(group, variant, Math.max(0, finalTick - 1));
+            } catch (InvalidInputException _) {
+                throw refusal;
+            }
+        }
+    }
+
+    private ModelDefinition loadFork(Sweep.Group group, Sweep.Variant variant, int tick) {
+        ModelDefinition model = loadModel(variant.scenario().asForkOf(group.parent(), tick));
+        model.checkForkOf(loadModel(group.parent()));
+        return model;
     }
 
     private ModelDefinition loadModel(Scenario scenario) {

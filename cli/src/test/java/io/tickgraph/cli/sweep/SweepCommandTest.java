@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.CommandRunner;
+import io.tickgraph.cli.run.InterceptingProxy;
 import io.tickgraph.cli.run.TemporaryCluster;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.ShardMerger;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -118,6 +120,42 @@ class SweepCommandTest {
         runner.assertSameFiles("local", "remote", SWEEP_FILES);
         for (String[] run : runs) {
             runner.assertSameFiles("local/" + run[5], "remote/" + run[5], "manifest.json", "transitions.csv", "rt.csv");
+        }
+    }
+
+    @Test
+    void validatesForkAtTheTickOfItsThreshold() throws Exception {
+        String sweep = """
+                set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
+                fork = { counters = "I", threshold = %d }
+                [[scenarios]]
+                name = "waning"
+                set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
+                """;
+        writeSweep(sweep.formatted(200));
+        runner.assertSuccess(COMMAND + "late");
+        writeSweep(sweep.formatted(1));
+        runner.assertFailure(2, "whom this vaccination has reached", COMMAND + "early");
+    }
+
+    @Test
+    void uploadsGraphAgainThatIsDeletedBeforeTheFirstSubmission() throws Exception {
+        writeSweep("replicates = 2\nset.ticks = 3");
+        var isDeleted = new AtomicBoolean();
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER);
+                var _ = new InterceptingProxy(directory, request -> {
+                    if (request.equals("POST /api/v1/runs") && !isDeleted.getAndSet(true)) {
+                        cluster.getClient()
+                                .deleteGraph(cluster.getClient()
+                                        .listGraphs()
+                                        .getFirst()
+                                        .graphId());
+                    }
+                    return true;
+                })) {
+            runner.assertSuccess(COMMAND + "remote --cluster proxy.json --parallel 1 --delete-runs");
+            assertTrue(isDeleted.get());
+            assertEquals(List.of(), cluster.getClient().listGraphs());
         }
     }
 
