@@ -120,10 +120,11 @@ def test_command_may_write_more_than_a_pipe_holds(tmp_path: Path, monkeypatch: p
     assert run_command(["export"]).endswith("\n100000")
 
 
-def test_tables_that_end_early_give_a_warning(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("message", ["the output tables end at tick 4", "rt lacks the secondary cases after tick 4"])
+def test_tables_that_end_early_give_a_warning(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, message: str) -> None:
     launcher = tmp_path / "launcher"
-    launcher.write_text("#!/bin/sh\necho 'Wrote ticks 0..9 to results; the output tables end at tick 4' >&2\n")
+    launcher.write_text(f"#!/bin/sh\necho 'Wrote ticks 0..9 to results; {message}' >&2\n")
     launcher.chmod(0o700)
     monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
-    with pytest.warns(UserWarning, match="end at tick 4"):
+    with pytest.warns(UserWarning, match=message):
         run_command(["results"])

@@ -18,7 +18,7 @@ PathArgument = str | os.PathLike[str]
 INVALID_INPUT_EXIT_STATUS = 2
 # The command has no exit status of its own for an outage.
 OUTAGE_MESSAGE_PREFIX = "No coordinator completed the request"
-MISSING_ROWS_MESSAGE = re.compile(r"the output tables end at tick -?\d+")
+MISSING_ROWS_MESSAGE = re.compile(r"(?:the output tables end at|rt lacks the secondary cases after) tick -?\d+")
 
 
 def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
@@ -66,8 +66,8 @@ def _start_process(arguments: list[str], output_file: IO[str]) -> "subprocess.Po
 
 
 def warn_about_missing_rows(error_output: str) -> None:
-    if match := MISSING_ROWS_MESSAGE.search(error_output):
-        warnings.warn(f"The rows of the last committed ticks are not stored yet: {match[0]}", stacklevel=2)
+    if messages := MISSING_ROWS_MESSAGE.findall(error_output):
+        warnings.warn(f"The run's last rows are not stored yet: {'; '.join(messages)}", stacklevel=2)
 
 
 def find_launcher() -> str:

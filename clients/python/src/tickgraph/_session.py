@@ -16,6 +16,9 @@ from tickgraph._table_reader import TableReader
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
 
 INITIAL_SOCKET_TIMEOUT_SECONDS = 2.0
+PROBE_TIMEOUT_SECONDS = 2.0
+# Replaces the retry timeout while a coordinator answers probes, but has not yet answered the request.
+SLOW_REQUEST_TIMEOUT_SECONDS = 1800.0
 RETRY_DELAY_SECONDS = 0.2
 RETRYABLE_STATUSES = frozenset({408, 502, 503, 504})
 INVALID_INPUT_STATUSES = frozenset({400, 401, 404, 409, 413})
@@ -42,16 +45,22 @@ class Session:
         if not self._urls:
             raise InvalidInputError(f"The cluster file {cluster_path} has no entry in api_urls")
 
-    def send_request(self, method: str, path: str, body: object = None, *, is_fenced: bool = False) -> Any:
+    def send_request(
+        self, method: str, path: str, body: object = None, *, is_fenced: bool = False, deadline: float = math.inf
+    ) -> Any:
         """Returns the parsed response to an idempotent request.
 
         With is_fenced, each attempt carries the commit-log sequence, so an abandoned one cannot undo a later change.
+        Once time.monotonic() has passed deadline, no coordinator is tried a second time.
         """
         start_time = time.monotonic()
         failures_by_url: dict[str, str] = {}
         while True:
             # The timeout grows because the cause may be a slow request rather than a stopped coordinator.
-            socket_timeout_seconds = INITIAL_SOCKET_TIMEOUT_SECONDS + (time.monotonic() - start_time) / 2
+            now = time.monotonic()
+            growth_seconds = min((now - start_time) / 2, max(0, deadline - now) / len(self._urls))
+            socket_timeout_seconds = INITIAL_SOCKET_TIMEOUT_SECONDS + growth_seconds
+            timed_out_urls = []
             for index in range(self._preferred_index, self._preferred_index + len(self._urls)):
                 url = self._urls[index % len(self._urls)]
                 try:
@@ -62,12 +71,18 @@ class Session:
                         response = self._exchange_json(connection, method, f"/api/v1/{path}{query}", body)
                 except (OSError, http.client.HTTPException) as error:
                     failures_by_url[url.geturl()] = str(error)
+                    if isinstance(error, TimeoutError):
+                        timed_out_urls.append(url)
                 else:
                     self._preferred_index = index % len(self._urls)
                     return response
-            if time.monotonic() - start_time >= self._retry_timeout_seconds:
+            elapsed_seconds = time.monotonic() - start_time
+            if time.monotonic() >= deadline or (
+                elapsed_seconds >= self._retry_timeout_seconds
+                and (elapsed_seconds >= SLOW_REQUEST_TIMEOUT_SECONDS or not any(map(self._is_live, timed_out_urls)))
+            ):
                 raise ClusterUnavailableError(
-                    f"No coordinator completed {method} {path} within {self._retry_timeout_seconds} s:"
+                    f"No coordinator completed {method} {path} within {elapsed_seconds:.0f} s:"
                     + "".join(f"\n  {address}: {failure}" for address, failure in failures_by_url.items())
                 )
             time.sleep(RETRY_DELAY_SECONDS)
@@ -76,6 +91,14 @@ class Session:
         if graph_id not in self._vertex_counts_by_graph_id:
             self._vertex_counts_by_graph_id[graph_id] = self.send_request("GET", f"graphs/{graph_id}")["vertex_count"]
         return self._vertex_counts_by_graph_id[graph_id]
+
+    def _is_live(self, url: SplitResult) -> bool:
+        try:
+            with closing(self._create_connection(url, PROBE_TIMEOUT_SECONDS)) as connection:
+                self._exchange_json(connection, "GET", "/health/live")
+        except (OSError, http.client.HTTPException):
+            return False
+        return True
 
     def _create_connection(self, url: SplitResult, timeout_seconds: float) -> http.client.HTTPConnection:
         if url.scheme == "https":

@@ -79,8 +79,7 @@ class Run:
         return cls(session, session.send_request("POST", path, body, is_fenced=True)["run_id"])
 
     def get_status(self) -> RunStatus:
-        status = self._last_status = RunStatus.from_json(self._session.send_request("GET", self._path))
-        return status
+        return self._fetch_status(math.inf)
 
     def wait_for_completion(self, *, timeout_seconds: float = math.inf, shows_progress: bool = True) -> "Run":
         """Returns this run once it is COMPLETED, outlasting any outage. Raises RunFailedError or TimeoutError."""
@@ -88,7 +87,7 @@ class Run:
         with tqdm(desc=f"run {self.run_id}", unit="tick", disable=not shows_progress) as progress_bar:
             while True:
                 try:
-                    status = self.get_status()
+                    status = self._fetch_status(deadline)
                 except ClusterUnavailableError:
                     description = "no coordinator answers"
                 else:
@@ -211,6 +210,10 @@ class Run:
     def _calendar(self) -> Calendar:
         calendar = self._session.send_request("GET", f"{self._path}/calendar")
         return Calendar(calendar["start_date"], calendar["ticks_per_day"])
+
+    def _fetch_status(self, deadline: float) -> RunStatus:
+        self._last_status = RunStatus.from_json(self._session.send_request("GET", self._path, deadline=deadline))
+        return self._last_status
 
     def _count_vertices(self) -> int:
         return self._session.count_vertices(self.get_status().graph_id)

@@ -16,6 +16,9 @@ final class FailoverSession {
     /** The ratio of the first idle timeout to the first probe timeout. */
     private static final int IDLE_TIMEOUT_FACTOR = 30;
 
+    /** A request that gets no data for this long is abandoned, although its coordinator answers probes. */
+    private static final Duration MAX_IDLE_TIMEOUT = Duration.ofMinutes(16);
+
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
 
     private final HttpClient httpClient;
@@ -80,7 +83,11 @@ final class FailoverSession {
                     return result;
                 } catch (MissingBlobException exception) {
                     missingBlob = exception;
-                } catch (Endpoint.IdleTimeoutException _) {
+                } catch (Endpoint.IdleTimeoutException failure) {
+                    if (idleTimeout.compareTo(MAX_IDLE_TIMEOUT) >= 0) {
+                        throw new ClusterUnavailableException(
+                                "No coordinator completed the request:\n  " + url + ": " + failure.getMessage());
+                    }
                     // The request may only be slow, so it gets more time and does not count as an outage.
                     hasIdleTimeout = true;
                     idleTimeout = idleTimeout.multipliedBy(2);

@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -68,13 +69,20 @@ public final class RunResults {
     private int lastSelectedTick = Integer.MAX_VALUE;
     private TransferListener tickListener = TransferListener.NONE;
 
-    /** The ticks in {@code ticks.csv}, and the last of the output tables, which trail it while the run is in progress. */
-    public record Extent(int firstTick, int lastTick, int lastOutputTick) {
-        /** Returns an empty result if the tables have all ticks. */
+    /**
+     * The ticks in {@code ticks.csv}, and the last of the output tables, which trail it while the run is in progress.
+     *
+     * @param partialRtTick the last tick whose infections {@code rt} counts, if later ticks will add to its rows
+     */
+    public record Extent(int firstTick, int lastTick, int lastOutputTick, OptionalInt partialRtTick) {
+        /** Returns an empty result if the tables have the final rows of all ticks. */
         public Optional<String> describeMissingRows() {
-            return lastOutputTick < lastTick
-                    ? Optional.of("the output tables end at tick " + lastOutputTick)
-                    : Optional.empty();
+            List<String> descriptions = new ArrayList<>();
+            if (lastOutputTick < lastTick) {
+                descriptions.add("the output tables end at tick " + lastOutputTick);
+            }
+            partialRtTick.ifPresent(tick -> descriptions.add("rt lacks the secondary cases after tick " + tick));
+            return descriptions.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", descriptions));
         }
     }
 
@@ -233,7 +241,11 @@ public final class RunResults {
         WrittenTables tables = streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, _ -> {});
         return new WrittenTable(
                 tables.filesByName().values().iterator().next().columns(),
-                new Extent(firstSelectedTick, expectedTick, Math.min(tables.lastTick(), expectedTick)));
+                new Extent(
+                        firstSelectedTick,
+                        expectedTick,
+                        Math.min(tables.lastTick(), expectedTick),
+                        tables.findPartialRtTick()));
     }
 
     private void checkNoSuspectTicks(RunStatus status) throws IOException {
@@ -293,7 +305,11 @@ public final class RunResults {
                     listener,
                     waitListener);
             results.commitResults(ticks, tables.filesByName());
-            return new Extent(firstSelectedTick, ticks.getLastTick(), Math.min(tables.lastTick(), lastSelectedTick));
+            return new Extent(
+                    firstSelectedTick,
+                    ticks.getLastTick(),
+                    Math.min(tables.lastTick(), lastSelectedTick),
+                    tables.findPartialRtTick());
         }
     }
 
@@ -308,7 +324,13 @@ public final class RunResults {
                 status.submittedAt());
     }
 
-    private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick) {}
+    private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick, boolean endsRun) {
+        OptionalInt findPartialRtTick() {
+            return !endsRun && filesByName.keySet().stream().anyMatch(name -> name.startsWith("rt."))
+                    ? OptionalInt.of(lastTick)
+                    : OptionalInt.empty();
+        }
+    }
 
     /** {@code targetListener} is called before the tables advance to a target. */
     private WrittenTables streamTables(
@@ -341,8 +363,9 @@ public final class RunResults {
                                 ? download.appendOutputs(target.lastTick(), hasSpace, waitListener)
                                 : target.lastTick();
                         if (target.isFinal()) {
+                            boolean endsRun = endsRun(lastOutputTick);
                             return new WrittenTables(
-                                    tables.commitFiles(lastOutputTick, endsRun(lastOutputTick)), lastOutputTick);
+                                    tables.commitFiles(lastOutputTick, endsRun), lastOutputTick, endsRun);
                         }
                     } catch (ClusterUnavailableException exception) {
                         if (target.isFinal()) {

@@ -2,7 +2,9 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.console.ModelOutput;
 import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
@@ -18,6 +20,7 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -109,10 +112,9 @@ public final class RunCommand implements Callable<Integer> {
 
     private int runOnCluster(Scenario scenario, @Nullable OutputDirectory output) throws IOException {
         try (ClusterClient client = cluster.openClient()) {
-            RunStatus submitted = submitRun(
-                    client,
-                    scenario,
-                    Objects.requireNonNullElse(requestId, UUID.randomUUID().toString()));
+            String id = Objects.requireNonNullElse(requestId, UUID.randomUUID().toString());
+            RunStatus submitted =
+                    isDetached ? submitRun(client, scenario, id) : submitUntilAccepted(client, scenario, id);
             System.out.println(submitted.runId());
             if (isDetached) {
                 return ExitCode.OK;
@@ -156,6 +158,20 @@ public final class RunCommand implements Callable<Integer> {
                 results.finishResults(ended, local::restartExitedProcesses);
                 local.deleteOnClose();
                 return exitStatus;
+            }
+        }
+    }
+
+    /** Outlasts an outage that starts after the first response. */
+    private RunStatus submitUntilAccepted(ClusterClient client, Scenario scenario, String id) throws IOException {
+        var _ = client.getClusterStatus();
+        var backoff = new Backoff(Duration.ofSeconds(1));
+        while (true) {
+            try {
+                return submitRun(client, scenario, id);
+            } catch (ClusterUnavailableException exception) {
+                System.err.println("Still waiting. " + exception.getMessage());
+                backoff.sleepBeforeRetry();
             }
         }
     }

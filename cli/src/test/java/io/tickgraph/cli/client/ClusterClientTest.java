@@ -138,6 +138,22 @@ class ClusterClientTest {
     }
 
     @Test
+    void abandonsRequestThatNoCoordinatorEverAnswers() {
+        var attemptCount = new AtomicInteger();
+        try (var httpClient = HttpClient.newHttpClient()) {
+            var session = new FailoverSession(
+                    httpClient, createClusterFile("http://127.0.0.1:1"), Duration.ZERO, Duration.ofMillis(500), 0);
+            var exception = assertThrows(
+                    ClusterUnavailableException.class,
+                    () -> session.executeCall(endpoint -> {
+                        assertTrue(attemptCount.incrementAndGet() < 20, "The retries have no limit");
+                        throw new Endpoint.IdleTimeoutException(endpoint.idleTimeout());
+                    }));
+            assertTrue(exception.toString().contains("no data within 960000 ms"), exception.toString());
+        }
+    }
+
+    @Test
     void doesNotTakeFullDiskForOutage(@TempDir Path directory) throws IOException {
         String url = startServer(exchange -> sendResponse(exchange, 200, "content"));
         var blob = new BlobRef(DigestUtils.sha256Hex("content"), 7);

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -91,6 +92,17 @@ class ClusterCommandsTest {
         cli.assertSameFiles("expected", "actual", RESULT_FILES);
         assertTrue(cli.assertSuccess("verify " + completedRun + " --graph graph" + CLUSTER)
                 .contains("0..40"));
+    }
+
+    @Test
+    void runOutlastsOutageBeforeItsSubmission() throws Exception {
+        var postCount = new AtomicLong();
+        try (var _ = new InterceptingProxy(
+                directory, request -> !request.startsWith("POST") || postCount.incrementAndGet() > 2)) {
+            String run = cli.assertSuccess(
+                    "run sir.toml --graph graph --set ticks=1 --cluster proxy.json --retry-timeout 0");
+            cli.assertSuccess("delete " + run + CLUSTER);
+        }
     }
 
     @Test
@@ -271,8 +283,10 @@ class ClusterCommandsTest {
             cli.assertSuccess("results " + run + " --table sums --output partial" + CLUSTER);
             assertEquals(List.of("tick,new_R,tick_count"), Files.readAllLines(table));
             cli.assertSuccess("verify partial --graph graph");
+            assertTrue(downloadRt(run).contains("rt lacks the secondary cases after tick"));
 
             cli.assertSuccess("cancel " + run + CLUSTER);
+            assertFalse(downloadRt(run).contains("lacks"));
             cli.assertSuccess("results " + run + " --table sums --output partial" + CLUSTER);
             int lastTick = client.getRun(runId).committedTick();
             String row = Files.readAllLines(table).getLast();
@@ -280,6 +294,14 @@ class ClusterCommandsTest {
             cli.assertSuccess("verify partial --graph graph");
             client.deleteRun(runId);
         }
+    }
+
+    /** Returns stderr. */
+    private static String downloadRt(String run) throws Exception {
+        CommandRunner.Execution execution =
+                cli.startCommand("results " + run + " --table rt --to 20 --output partial-rt" + CLUSTER);
+        execution.assertExitStatus(0);
+        return execution.readErrors();
     }
 
     @Test
