@@ -1,5 +1,7 @@
 package io.tickgraph.engine.models;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -110,6 +112,26 @@ class EpidemicDifferentialTest extends ModelTestBase {
                 "stages from the ticks " + Arrays.toString(stageTicks) + " of\n" + text);
     }
 
+    private static boolean hasActivations(ModelDefinition model) {
+        return model.rowTables().stream().anyMatch(table -> table.name().equals("activations"));
+    }
+
+    /** Returns the start rows without a later stop row, with which a table that a fork adds begins. */
+    private static Set<String> listOpenActivations(List<TickOutput> ticks) {
+        var startRows = new HashSet<String>();
+        ticks.stream()
+                .flatMap(tick -> tick.rows().stream())
+                .filter(row -> row.startsWith("activations["))
+                .forEach(row -> {
+                    if (row.endsWith("1]")) {
+                        startRows.add(row);
+                    } else {
+                        startRows.remove(row.replace("0]", "1]"));
+                    }
+                });
+        return startRows;
+    }
+
     private void assertOutputs(List<TickOutput> expected, Graph graph, List<Scenario> lineage, String description)
             throws IOException {
         List<ModelDefinition> models =
@@ -118,6 +140,10 @@ class EpidemicDifferentialTest extends ModelTestBase {
         OutputRecorder sharded = OutputRecorder.runSharded(graph, getGraphPath(0), models);
         for (int tick = 0; tick < expected.size(); tick++) {
             TickOutput expectedOutput = expected.get(tick).selectOutputsOf(models.get(tick));
+            if (tick > 0 && hasActivations(models.get(tick)) && !hasActivations(models.get(tick - 1))) {
+                expectedOutput.rows().removeIf(row -> row.startsWith("activations["));
+                expectedOutput.rows().addAll(listOpenActivations(expected.subList(0, tick + 1)));
+            }
             assertEquals(
                     expectedOutput, reference.ticks.get(tick), "reference engine, tick=" + tick + ", " + description);
             assertEquals(expectedOutput, sharded.ticks.get(tick), "sharded engine, tick=" + tick + ", " + description);
