@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A configured model, as an engine executes it. In each list, an element's {@code index()} is its position.
  *
  * @param scenarioVersion the {@link ScenarioHistory#version} of its scenario
+ * @param firstJarVersion the version of the scenario since which its lineage has had the present jar, or none
  */
 public record ModelDefinition(
         VertexProgram program,
@@ -34,6 +35,7 @@ public record ModelDefinition(
         List<String> correctedRules,
         List<RequiredVertex> requiredVertices,
         int scenarioVersion,
+        int firstJarVersion,
         Traffic expectedTraffic)
         implements ResultSchema {
     /** See {@link ModelBuilder#setExpectedTraffic}. */
@@ -66,6 +68,7 @@ public record ModelDefinition(
                 correctedRules,
                 requiredVertices,
                 scenarioVersion,
+                firstJarVersion,
                 expectedTraffic);
     }
 
@@ -113,6 +116,9 @@ public record ModelDefinition(
         checkTablesOf(parent);
         if (scenarioVersion > ScenarioHistory.THIRD_VERSION) {
             checkColumnMeanings(parent);
+            if (parent.scenarioVersion <= ScenarioHistory.THIRD_VERSION) {
+                checkGroupFunctions(parent);
+            }
         }
         checkPrefix("state fields", parent.fields, fields);
         checkPrefix("timers", parent.timers, timers);
@@ -167,6 +173,20 @@ public record ModelDefinition(
             throw new InvalidInputException(
                     "A fork must keep the calendar of its parent, which gives the column 'date': expected "
                             + ancestor.calendar + ", found " + calendar);
+        }
+    }
+
+    /** Up to scenario version 3, a table ignored the functions of its columns if all were named by attributes. */
+    private void checkGroupFunctions(ModelDefinition parent) {
+        for (CounterTable table : counterTables) {
+            if (!table.groupFunctions().isEmpty()
+                    && parent.counterTables.stream()
+                            .anyMatch(other -> other.name().equals(table.name())
+                                    && other.groupFunctions().isEmpty())) {
+                throw new InvalidInputException("An earlier release grouped the parent's output table '" + table.name()
+                        + "' by the graph's attributes instead of its columns' functions, so a fork cannot continue it."
+                        + " Submit the parent's scenario as a new run, and fork that");
+            }
         }
     }
 

@@ -9,7 +9,7 @@ final class TickKeys {
     private final RandomStream[] streams;
     private final long[] tickKeys;
 
-    /** The logs of a run up to scenario version 3 have the draws of the declared stream with the same index. */
+    /** The logs of a run up to scenario version 3 have the draws of the declared stream with the same index. Its forks continue them unless they replace the jar. */
     private final boolean ignoresDerivedKeys;
 
     private int tick;
@@ -17,7 +17,7 @@ final class TickKeys {
     TickKeys(ModelDefinition model) {
         streams = model.randomStreams().toArray(RandomStream[]::new);
         tickKeys = new long[streams.length];
-        ignoresDerivedKeys = model.scenarioVersion() <= ScenarioHistory.THIRD_VERSION;
+        ignoresDerivedKeys = model.firstJarVersion() <= ScenarioHistory.THIRD_VERSION;
     }
 
     void setTick(int newTick) {

@@ -158,6 +158,37 @@ class ForkRulesTest extends ModelTestBase {
                 expected, runOnBothEngines(loadFork(parentOverrides, "susceptibility=[NARROW, GAMMA]")).digests);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            infectivity={distribution='gamma', mean=1, shape=0.05}; transmissions.0.probability=1; transitions.0.dwell.ticks=9 | ``
+            infectivity=1e-12 | ``
+            WAITING; seeds.1={state='I', every=1, fraction=0.02} | interventions=[]
+            WAITING; seeds.1={state='I', every=1, fraction=0.02} | interventions.0.start=20
+            """)
+    void unchangedForkOfStoredRunEqualsIt(String rootOverrides, String storedOverrides) throws IOException {
+        String overrides = rootOverrides + ";" + storedOverrides;
+        Scenario root = convertToThirdVersion(createScenario(5, rootOverrides));
+        List<Scenario> stored = List.of(root, convertToThirdVersion(createScenario(LAST_TICK, overrides)));
+        List<Scenario> forked = List.of(
+                root,
+                convertToThirdVersion(createScenario(FORK_TICK, overrides)),
+                createScenario(LAST_TICK, overrides));
+        assertEquals(
+                runOnBothEngines(OutputRecorder.loadLineage(graph, stored)).digests,
+                runOnBothEngines(OutputRecorder.loadLineage(graph, forked)).digests);
+    }
+
+    @Test
+    void checksInfectivityThatAForkOfAStoredRunChanges() {
+        List<ModelDefinition> models = OutputRecorder.loadLineage(
+                graph,
+                List.of(
+                        convertToThirdVersion(createScenario(FORK_TICK, "infectivity=2")),
+                        createScenario(LAST_TICK, "infectivity=1e-12")));
+        var failure = assertThrows(RuntimeException.class, () -> OutputRecorder.runReference(graph, models));
+        assertTrue(String.valueOf(failure.getCause()).contains("expected 0 or 2.4e-10"), failure::toString);
+    }
+
     private static Scenario convertToThirdVersion(Scenario scenario) {
         return Scenario.parseJson(scenario.toJson().replaceFirst("\"format_version\":[0-9]+", "\"format_version\":3"));
     }

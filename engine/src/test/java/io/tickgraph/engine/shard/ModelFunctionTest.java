@@ -1,6 +1,8 @@
 package io.tickgraph.engine.shard;
 
+import static io.tickgraph.engine.testing.ScriptedModel.defineForkModel;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
+import static io.tickgraph.engine.testing.ScriptedModel.defineStoredModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,16 +13,20 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.GroupColumn;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Quota;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.ValueType;
+import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.local.LocalRun;
@@ -30,6 +36,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,6 +93,53 @@ final class ModelFunctionTest {
                     vertex.stayActive();
                 };
             }));
+        }
+    }
+
+    @Test
+    void forkOfStoredRunKeepsItsDrawsOfDerivedStream() throws IOException {
+        Function<ModelBuilder, Consumer<Vertex>> configuration = builder -> {
+            RandomStream declared = builder.addRandomStream("declared");
+            var derived = new RandomStream(declared.index(), "derived", declared.key() + 1);
+            Field field = builder.addField("draw", FieldType.INT64);
+            return vertex -> {
+                vertex.setLong(field, vertex.drawLong(derived));
+                vertex.stayActive();
+            };
+        };
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
+            ModelDefinition parent = defineStoredModel(graph.graph(), ScenarioHistory.THIRD_VERSION, configuration);
+            ModelDefinition fork = defineForkModel(graph.graph(), ScenarioHistory.THIRD_VERSION, configuration);
+            try (LocalRun expected = graph.startRun(parent);
+                    LocalRun actual = graph.startRun(parent)) {
+                expected.executeNextTick();
+                actual.executeNextTick();
+                actual.continueAsFork(
+                        new ShardedEngine().createProgram(fork, graph.graph().getManifest()));
+                assertEquals(
+                        expected.executeNextTick().digest(),
+                        actual.executeNextTick().digest());
+            }
+        }
+    }
+
+    @Test
+    void refusesForkOfStoredRunThatIgnoredAGroupFunction() throws IOException {
+        Function<ModelBuilder, Consumer<Vertex>> configuration = builder -> {
+            Counter people = builder.addGauge("people");
+            var column = new GroupColumn(
+                    builder.getGraph().findVertexAttribute("age").orElseThrow(), _ -> 200);
+            builder.addCounterTable("ages", List.of(column), List.of(people), CounterTable.Period.EVERY_TICK);
+            return _ -> {};
+        };
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
+            ModelDefinition parent = defineStoredModel(graph.graph(), ScenarioHistory.THIRD_VERSION, configuration);
+            ModelDefinition fork = defineForkModel(graph.graph(), ScenarioHistory.THIRD_VERSION, configuration);
+            String message = assertThrows(InvalidInputException.class, () -> fork.checkForkOf(parent))
+                    .toString();
+            assertTrue(message.contains("'ages'"), message);
+            parent.checkForkOf(parent);
+            fork.checkForkOf(defineModel(graph.graph(), configuration));
         }
     }
 

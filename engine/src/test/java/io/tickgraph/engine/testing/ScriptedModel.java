@@ -28,9 +28,20 @@ public final class ScriptedModel implements Model {
     /** Like {@link #defineModel}, for a run that was stored with the scenario version {@code version}. */
     public static ModelDefinition defineStoredModel(
             Graph graph, int version, Function<ModelBuilder, Consumer<Vertex>> configuration) {
-        String json =
-                createScenario(1).toJson().replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + version);
-        return loadModel(graph, Scenario.parseJson(json), configuration.andThen(Program::new));
+        return loadModel(graph, createStoredScenario(version), configuration.andThen(Program::new));
+    }
+
+    /** Like {@link #defineModel}, for a new fork at tick 0 of a run with the scenario version {@code parentVersion}. */
+    public static ModelDefinition defineForkModel(
+            Graph graph, int parentVersion, Function<ModelBuilder, Consumer<Vertex>> configuration) {
+        Scenario fork = createScenario(1).asForkOf(createStoredScenario(parentVersion), 0);
+        return loadModel(graph, fork, configuration.andThen(Program::new));
+    }
+
+    private static Scenario createStoredScenario(int version) {
+        return Scenario.parseJson(createScenario(1)
+                .toJson()
+                .replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + version));
     }
 
     private static Scenario createScenario(long seed) {

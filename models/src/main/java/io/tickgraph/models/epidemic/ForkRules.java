@@ -202,7 +202,7 @@ record ForkRules(Stage stage, Stage parent) {
                         ticks.firstTick() == entry.parseTicks().firstTick() || ticks.lastTick() <= getForkTick());
     }
 
-    private static boolean hasEqualEntry(Stage other, InterventionEntry entry) {
+    static boolean hasEqualEntry(Stage other, InterventionEntry entry) {
         List<Parameter> tables = other.model().get("interventions").asList();
         return entry.index() < tables.size() && Parameters.areEqual(tables.get(entry.index()), entry.table());
     }

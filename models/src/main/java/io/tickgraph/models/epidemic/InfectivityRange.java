@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the product of {@code infectivity} and one of {@code transmissibilities} within what an {@link ExposureFormat} holds. */
 record InfectivityRange(PersonFactor infectivity, double[] transmissibilities, double otherScale) {
-    /** Returns null if every product is 1, or if the run was stored with clamped products. */
+    /** Returns null if every product is 1, or if they are unchanged since a run that was stored with clamped products. */
     static @Nullable InfectivityRange createRange(
             Stage stage, PersonFactor infectivity, PersonFactor susceptibility, ContactStrength strength) {
         double[] transmissibilities = stage.model().get("variants").asList().stream()
                 .mapToDouble(variant -> Parameters.parseMultiplier(variant.get("transmissibility")))
                 .toArray();
-        return stage.hasFourthVersion() && ExposureFormat.hasSource(stage)
+        int changeTick = stage.findChangeTick(model -> Parameters.describeKeys(model, "infectivity", "variants"));
+        return stage.hasFourthVersionIn(changeTick) && ExposureFormat.hasSource(stage)
                 ? new InfectivityRange(
                         infectivity,
                         transmissibilities.length == 0 ? new double[] {1} : transmissibilities,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Ends, in the first tick of a fork, the infections, diagnoses and waiting cases that the fork's rules would not end.
  *
  * @param newSusceptibleFlags by state, whether it is susceptible in the fork and not in its parent
- * @param obsoleteWaitingFields the waiting cases of the rules that are not active in that tick
+ * @param obsoleteWaitingFields the waiting cases of the rules that the fork changes, and that are not active in that tick
  */
 record InheritedFields(
         long[] newSusceptibleFlags,
@@ -27,9 +27,14 @@ record InheritedFields(
         if (parent == null || !stage.hasFourthVersion()) {
             return null;
         }
+        // A parent that starts with the fork has executed no tick.
+        Stage previous = stage.listLineage().reversed().stream()
+                .filter(ancestor -> ancestor.firstTick() < stage.firstTick())
+                .findFirst()
+                .orElseThrow();
         var waitingFields = new ArrayList<>(listWaitingFields(
                 configuration,
-                stage.listLineage().stream().flatMap(ancestor -> CaseResponse.listEntries(ancestor).stream())));
+                CaseResponse.listEntries(previous).stream().filter(entry -> !ForkRules.hasEqualEntry(stage, entry))));
         waitingFields.removeAll(listWaitingFields(
                 configuration,
                 CaseResponse.listEntries(stage).stream()
