@@ -58,6 +58,9 @@ public final class TemporaryCluster implements AutoCloseable {
         var temporary = new TemporaryCluster(directory, lockFile, options);
         Runtime.getRuntime().addShutdownHook(new Thread(temporary::close, "stop-local-cluster"));
         try {
+            if (Files.exists(getDeletionPath(directory))) {
+                PathUtils.deleteDirectory(getDeletionPath(directory));
+            }
             temporary.cluster.stopCluster(); // The processes of a killed command may still be exiting.
             temporary.startProcesses();
         } catch (IOException | RuntimeException exception) {
@@ -110,11 +113,16 @@ public final class TemporaryCluster implements AutoCloseable {
                 client.close();
             }
             if (deletesOnClose) {
-                PathUtils.deleteDirectory(directory);
+                // An interrupted deletion must not leave a partial cluster that the next command would resume.
+                PathUtils.deleteDirectory(Files.move(directory, getDeletionPath(directory)));
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    private static Path getDeletionPath(Path directory) {
+        return directory.resolveSibling(directory.getFileName() + ".deleted");
     }
 
     private synchronized void startProcesses() throws IOException {
