@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run;
 
 import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.admission.StandbyMemory;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.message.Order;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Builds the planner's immutable view from the directory, the workers' reports and the window. */
@@ -37,6 +39,7 @@ final class ClusterObserver {
     private final FailureDetector detector;
     private List<RunRecord> runsWithoutMemory = List.of();
     private long observedSequence;
+    private Set<String> awaitedWorkerNames = Set.of();
     private List<List<String>> topologyHolders = List.of();
 
     ClusterObserver(
@@ -60,6 +63,7 @@ final class ClusterObserver {
     }
 
     ClusterView createView(RunRecord run, Set<String> poolNames, LoadEstimate load, int nextVersion) {
+        refreshAwaitedWorkers(run.id());
         var workers = new LinkedHashMap<String, WorkerState>();
         for (WorkerReports worker : poller.getWorkers()) {
             String name = worker.getName();
@@ -115,7 +119,7 @@ final class ClusterObserver {
                 capacity.freeDiskBytes(),
                 poller.containsWorker(workerName)
                         && !poller.getWorker(workerName).hasStorageError(),
-                isMemoryAwaited(workerName, runId),
+                awaitedWorkerNames.contains(workerName),
                 getExecutorLimits(workerName));
     }
 
@@ -125,21 +129,36 @@ final class ClusterObserver {
         return status.map(Report.Status::executorLimits).orElse(ExecutorLimits.UNLIMITED);
     }
 
-    private boolean isMemoryAwaited(String workerName, long runId) {
+    /** Finds the workers of the other runs whose shortage of memory the standbys could end. */
+    private void refreshAwaitedWorkers(long runId) {
         ClusterState state = services.commitLog().getLocalState();
         if (state.sequence() != observedSequence) {
             observedSequence = state.sequence();
             runsWithoutMemory = state.runs().stream()
-                    .filter(run -> run.lifecycle()
-                                    .stall()
-                                    .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
-                                    .isPresent()
-                            || (run.lifecycle().isActive() && run.activity().awaitsMemory()))
+                    .filter(run -> run.id() != runId && run.lifecycle().isActive())
+                    .filter(run -> isStalledForMemory(run) || run.activity().awaitsMemory())
                     .toList();
         }
-        return runsWithoutMemory.stream()
-                .anyMatch(
-                        run -> run.id() != runId && run.activity().workerNames().contains(workerName));
+        awaitedWorkerNames = runsWithoutMemory.stream()
+                .filter(run -> StandbyMemory.mayEndShortage(state, run, listCandidateWorkers(run)))
+                .flatMap(run -> run.activity().workerNames().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A drained worker is the last resort of a stalled run, but no target of an evacuation. */
+    private List<WorkerView> listCandidateWorkers(RunRecord run) {
+        return isStalledForMemory(run)
+                ? services.directory().getWorkerViews().stream()
+                        .filter(WorkerView::isLive)
+                        .toList()
+                : services.directory().getUsableWorkers();
+    }
+
+    private static boolean isStalledForMemory(RunRecord run) {
+        return run.lifecycle()
+                .stall()
+                .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
+                .isPresent();
     }
 
     private WorkerState.ReplicaState describeReplica(WorkerReports worker, Report.ReplicaStatus replica) {
