@@ -240,7 +240,7 @@ public record ClusterState(
     /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
     ClusterState advanceFences(List<FenceKey> keys) {
         if (isVersionOne()) {
-            return copyWith(copy -> copy.fenceSequence = sequence);
+            return advanceAllFences();
         }
         Set<FenceKey> keySet = Set.copyOf(keys);
         List<Fence> allFences = Stream.concat(
@@ -252,8 +252,12 @@ public record ClusterState(
             copy.fences = List.copyOf(allFences.subList(excessCount, allFences.size()));
             copy.fenceSequence = excessCount == 0
                     ? fenceSequence
-                    : allFences.get(excessCount - 1).sequence();
+                    : Math.max(fenceSequence, allFences.get(excessCount - 1).sequence());
         });
+    }
+
+    ClusterState advanceAllFences() {
+        return copyWith(copy -> copy.fenceSequence = sequence);
     }
 
     ClusterState incrementSequence(int commandFormatVersion) {

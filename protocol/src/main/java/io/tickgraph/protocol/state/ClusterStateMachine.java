@@ -67,6 +67,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.ReplaceHistoryBlob replace -> Offloading.replaceHistoryBlob(state, replace);
             case Command.AddPart part -> CommandParts.addPart(state, part, ClusterStateMachine::applyCommand);
             case Command.StoreRuns store -> Offloading.storeRuns(state, store);
+            case Command.DeleteStoredRun(AuditEntry entry) -> Offloading.deleteStoredRun(state, entry);
             case Command.IndexPage index -> Offloading.indexPage(state, index);
             case Command.SetMissingBlobs missing -> state.withMissingBlobs(missing.missingSecondsByBlob());
             case Command.RestoreRuns restore -> Offloading.restoreRuns(state, restore);

@@ -148,6 +148,10 @@ public sealed interface Command {
     @StoredTag(0x4f2a86d1)
     record IndexPage(BlobRef blob, Set<Integer> requestHashes) implements Command {}
 
+    /** Deletes the run of {@code entry} from its page, which need not be readable, and appends {@code entry} to the audit log. */
+    @StoredTag(0x2c97e4b8)
+    record DeleteStoredRun(AuditEntry entry) implements Command {}
+
     /** Replaces {@link ClusterState#missingSecondsByBlob}. */
     @StoredTag(0x71d05c3e)
     record SetMissingBlobs(Map<Integer, Integer> missingSecondsByBlob) implements Command {}

@@ -78,6 +78,18 @@ final class Offloading {
                         .toList());
     }
 
+    /** Advances all fences, because only the page has the run's request id and jars. */
+    static ClusterState deleteStoredRun(ClusterState state, AuditEntry entry) {
+        RunCatalog catalog = state.catalog();
+        if (catalog.findPage(entry.runId()).isEmpty()) {
+            return state;
+        }
+        return state.withCatalog(catalog.withPages(catalog.pages().stream()
+                        .map(page -> page.containsRun(entry.runId()) ? page.removeRun(entry.runId()) : page)))
+                .advanceAllFences()
+                .addAuditEntry(entry);
+    }
+
     static ClusterState indexPage(ClusterState state, Command.IndexPage command) {
         return state.withCatalog(state.catalog()
                 .withPages(state.catalog().pages().stream()

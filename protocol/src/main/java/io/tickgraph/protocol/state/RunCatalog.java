@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,13 +62,33 @@ public record RunCatalog(List<Page> pages, List<SuspectTick> suspectTicks) {
                     .sum();
         }
 
+        /** Returns the ids of the current runs on the graphs that satisfy {@code graphIdFilter}, in ascending order. */
+        public List<Long> listRunIds(Predicate<String> graphIdFilter) {
+            return idOffsetsByGraph.entrySet().stream()
+                    .filter(entry -> graphIdFilter.test(entry.getKey()))
+                    .flatMap(entry -> entry.getValue().stream().mapToObj(offset -> firstRunId + offset))
+                    .sorted()
+                    .toList();
+        }
+
         Page setMembership(List<RunRecord> runs, boolean isMember) {
+            return changeOffsets(offsets -> {
+                for (RunRecord run : runs) {
+                    offsets.computeIfAbsent(run.getSpec().graphId(), _ -> new BitSet())
+                            .set(Math.toIntExact(run.id() - firstRunId), isMember);
+                }
+            });
+        }
+
+        Page removeRun(long runId) {
+            return changeOffsets(
+                    offsets -> offsets.values().forEach(bits -> bits.clear(Math.toIntExact(runId - firstRunId))));
+        }
+
+        private Page changeOffsets(Consumer<Map<String, BitSet>> change) {
             var offsets = new TreeMap<String, BitSet>();
             idOffsetsByGraph.forEach((graphId, bits) -> offsets.put(graphId, (BitSet) bits.clone()));
-            for (RunRecord run : runs) {
-                offsets.computeIfAbsent(run.getSpec().graphId(), _ -> new BitSet())
-                        .set(Math.toIntExact(run.id() - firstRunId), isMember);
-            }
+            change.accept(offsets);
             offsets.values().removeIf(BitSet::isEmpty);
             return new Page(blob, recordCount, firstRunId, offsets, requestHashes);
         }

@@ -90,8 +90,10 @@ final class ControlRoutes {
         RunLabels.checkText("user", user);
         return cluster.proposeReversible(
                 Requests.findClientSequence(context), FenceKey.forRun(runId), isApplied, state -> {
-                    RunLabels labels =
-                            runs.requireRun(state, runId).submission().labels();
+                    boolean deletesLostRun = command instanceof Command.DeleteRun && runs.isInMissingPage(state, runId);
+                    RunLabels labels = deletesLostRun
+                            ? RunLabels.NONE
+                            : runs.requireRun(state, runId).submission().labels();
                     LOGGER.info(
                             "user='{}' at {} requests action='{}' for runId={} of owner='{}'",
                             user,
@@ -101,7 +103,9 @@ final class ControlRoutes {
                             labels.owner());
                     var entry = new AuditEntry(
                             System.currentTimeMillis(), user, action, runId, labels.withSource(ScenarioSource.NONE));
-                    return runs.prependRestoration(state, runId, new Command.Audited(entry, command));
+                    return deletesLostRun
+                            ? new Command.DeleteStoredRun(entry)
+                            : runs.prependRestoration(state, runId, new Command.Audited(entry, command));
                 });
     }
 

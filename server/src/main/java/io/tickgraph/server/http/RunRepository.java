@@ -56,6 +56,26 @@ final class RunRepository {
                 || state.catalog().findPage(runId).isPresent();
     }
 
+    /** Returns the ids of the users' runs on {@code graphId} in ascending order, without reading a page. */
+    static List<Long> listRunIds(ClusterState state, String graphId) {
+        return Stream.concat(
+                        state.catalog().pages().stream().flatMap(page -> page.listRunIds(graphId::equals).stream()),
+                        state.runs().stream()
+                                .filter(run -> !run.isInternal()
+                                        && run.getSpec().graphId().equals(graphId))
+                                .map(RunRecord::id))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns whether the run is in a page that no live process is known to hold. */
+    boolean isInMissingPage(ClusterState state, long runId) {
+        return state.catalog()
+                .findPage(runId)
+                .filter(page -> !blobs.findMissing(List.of(page.blob())).isEmpty())
+                .isPresent();
+    }
+
     RunRecord requireRun(ClusterState state, long runId) {
         return state.findRun(runId)
                 .filter(run -> !run.isInternal())
@@ -157,7 +177,8 @@ final class RunRepository {
             }
         } catch (FailedDependencyResponse | IOException exception) {
             // The page may have been dissolved and collected since the state was read.
-            throw new ServiceUnavailableResponse("Cannot read the finished runs: " + exception.getMessage());
+            throw new ServiceUnavailableResponse("Cannot read the finished runs: " + exception.getMessage()
+                    + ". If no holder of that file will return, delete its runs: " + page.listRunIds(_ -> true));
         }
     }
 

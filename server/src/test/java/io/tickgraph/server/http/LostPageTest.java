@@ -1,7 +1,9 @@
 package io.tickgraph.server.http;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
@@ -47,7 +49,11 @@ class LostPageTest {
             assertTrue(result.join().orElseThrow().catalog().findPage(runId).isPresent());
 
             api.assertStatus(200, "POST", RUNS, createRequest(graphId, "second"));
-            api.assertStatus(503, "POST", RUNS, createRequest(graphId, "first"));
+            JsonNode error = api.assertStatus(503, "POST", RUNS, createRequest(graphId, "first"));
+            assertTrue(error.toString().contains("delete its runs: [" + runId + "]"), error::toString);
+
+            api.assertStatus(204, "DELETE", RUNS + "/" + runId);
+            assertEquals(1, api.assertStatus(200, "GET", RUNS).size());
         }
     }
 
