@@ -16,7 +16,6 @@ import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunSpecs;
-import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.StringReader;
@@ -27,16 +26,14 @@ final class GraphRoutes {
     private static final int MAX_NAMED_RUN_COUNT = 20;
 
     private final ClusterGateway cluster;
-    private final RunRepository runs;
     private final ClusterBlobs blobs;
     private final ManifestBudget manifestBudget = new ManifestBudget();
 
     /** Separate, because a registration may wait minutes for its client or for the replication of its files. */
     private final ManifestBudget registrationBudget = new ManifestBudget();
 
-    GraphRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs) {
+    GraphRoutes(ClusterGateway cluster, ClusterBlobs blobs) {
         this.cluster = cluster;
-        this.runs = runs;
         this.blobs = blobs;
     }
 
@@ -117,7 +114,7 @@ final class GraphRoutes {
                 FenceKey.forGraph(graphId),
                 state -> state.findGraph(graphId).isEmpty(),
                 state -> {
-                    List<Long> runIds = listRunIds(state, graphId);
+                    List<Long> runIds = RunRepository.listRunIds(state, graphId);
                     if (!runIds.isEmpty()) {
                         throw new ConflictResponse("Graph " + graphId + " is used by the runs "
                                 + runIds.stream().limit(MAX_NAMED_RUN_COUNT).toList()
@@ -135,14 +132,7 @@ final class GraphRoutes {
                 manifest.edgeCount(),
                 manifest.shardCount(),
                 manifest.computeSizeBytes(),
-                listRunIds(state, manifest.graphId()).size(),
+                RunRepository.listRunIds(state, manifest.graphId()).size(),
                 state.findFenceSequence(FenceKey.forGraph(manifest.graphId())));
-    }
-
-    private List<Long> listRunIds(ClusterState state, String graphId) {
-        return runs.listStatuses(state, RunViews::describeRun).stream()
-                .filter(run -> run.graphId().equals(graphId))
-                .map(RunStatus::runId)
-                .toList();
     }
 }

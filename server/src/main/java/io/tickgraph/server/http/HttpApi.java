@@ -73,7 +73,7 @@ public final class HttpApi implements AutoCloseable {
             DashboardRoutes.registerRoutes(config.routes);
             new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
-            new GraphRoutes(cluster, runs, blobs).registerRoutes(config.routes);
+            new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
             new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
             new RunRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
             new ControlRoutes(cluster, runs).registerRoutes(config.routes);

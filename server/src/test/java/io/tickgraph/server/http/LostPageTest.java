@@ -48,6 +48,7 @@ class LostPageTest {
                     .propose(new Command.StoreRuns(Long.MAX_VALUE, lostPage, Set.of(runId)), result::complete);
             assertTrue(result.join().orElseThrow().catalog().findPage(runId).isPresent());
 
+            api.assertStatus(200, "GET", "/api/v1/graphs/" + graphId);
             api.assertStatus(200, "POST", RUNS, createRequest(graphId, "second"));
             JsonNode error = api.assertStatus(503, "POST", RUNS, createRequest(graphId, "first"));
             assertTrue(error.toString().contains("delete its runs: [" + runId + "]"), error::toString);
