@@ -9,8 +9,10 @@ reason.
 the new run, which reused an id, another scenario's state.
 
 **Fix.** The procedure was incomplete: it now removes `store/runs` with the witness. In case that is forgotten, the key in a
-replica's files also covers the graph and the scenario, so no run adopts the state of another. The old run still needs the step.
+replica's files also covers the graph and the scenario, so no run adopts the state of another.
+The old run recovers without the step too: a checkpoint is installed only at a committed tick, so a coordinator that sees a later one has the worker drop that replica
+(`AbandonedReplicas`). A linearizable read confirms it first. Letting the worker decide was rejected, because a deposed coordinator's committed tick would make it delete a valid replica.
 
-**Test.** `RunDescriptionTest`. CI has no test of the procedure; the reproduction script passes with the new step.
+**Test.** `RunDescriptionTest`; `AbandonedCommitsTest`, which keeps the replicas.
 
 **Cost.** Unfinished runs recompute their ticks since their last snapshot.

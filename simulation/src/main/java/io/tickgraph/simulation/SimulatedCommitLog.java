@@ -63,6 +63,11 @@ final class SimulatedCommitLog {
         applyCommand(MACHINE.encodeCommand(command));
     }
 
+    /** Gives up the commits after {@code outdated}. No coordinator may be running. */
+    void replaceState(ClusterState outdated) {
+        state = outdated;
+    }
+
     private void holdElection() {
         List<String> candidates =
                 voters.stream().map(voter -> voter.name).filter(this::hasQuorum).toList();

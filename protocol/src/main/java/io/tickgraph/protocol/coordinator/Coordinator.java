@@ -70,6 +70,7 @@ public final class Coordinator implements Node, ClusterService {
     private final BlobReferences references;
     private final BlobCatchUp catchUp;
     private final RunScheduler scheduler;
+    private final AbandonedReplicas abandonedReplicas;
     private final WorkerRegistrar registrar;
     private final GenerationCoordinator generation;
     private final Set<String> peerAddresses;
@@ -100,6 +101,7 @@ public final class Coordinator implements Node, ClusterService {
         references = new BlobReferences(blobs, logBlobs);
         catchUp = new BlobCatchUp(services, commitLog, catalog, references, settings);
         scheduler = new RunScheduler(services);
+        abandonedReplicas = new AbandonedReplicas(services);
         registrar = new WorkerRegistrar(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
@@ -156,6 +158,9 @@ public final class Coordinator implements Node, ClusterService {
                 RunCoordinator run = runs.get(report.sender().run().runId());
                 if (run != null) {
                     run.handleReport(report);
+                    if (report instanceof Report.Status status) {
+                        abandonedReplicas.checkStatus(senderAddress, status);
+                    }
                 }
             }
             case BlobMessage blobMessage -> {

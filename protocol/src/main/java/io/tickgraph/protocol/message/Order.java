@@ -124,6 +124,9 @@ public sealed interface Order extends Message {
     record JobRequest(RunEpoch run, long jobId, Job job, List<Integer> shards, List<Integer> positionTicks)
             implements Order {}
 
+    /** Drops the replica of {@code shard} if its checkpoint is still at {@code checkpointTick}, which was never committed. */
+    record DropReplica(RunEpoch run, int shard, int checkpointTick) implements Order {}
+
     /** Fault injection; see {@code ShardExecutor.flipStateBit}. */
     record FlipBit(RunEpoch run, int shard, long bitIndex) implements Order {}
 }

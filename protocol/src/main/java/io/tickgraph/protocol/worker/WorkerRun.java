@@ -156,6 +156,7 @@ final class WorkerRun implements ReplicaStore.Listener {
             case Order.Release release -> exchange.handleRelease(release);
             case Order.Poll poll -> handlePoll(poll);
             case Order.JobRequest request -> jobs.handleRequest(request);
+            case Order.DropReplica drop -> dropAbandonedReplica(drop.shard(), drop.checkpointTick());
             case Order.FlipBit flip
             when allowsFaultInjection -> getRunner(flip.shard()).flipStateBit(flip.bitIndex());
             case Order.Descriptor _, Order.Placement _, Order.PlacementChange _, Order.FlipBit _ -> {}
@@ -229,6 +230,15 @@ final class WorkerRun implements ReplicaStore.Listener {
         logSender.handlePlacement();
         checkpointDownloader.advanceDownloads();
         logFollower.handlePlacement(previous);
+    }
+
+    /** A delayed order has no effect once {@code checkpointTick} is committed. */
+    private void dropAbandonedReplica(int shard, int checkpointTick) {
+        if (store.getReplica(shard).getCheckpoint().tick() == checkpointTick
+                && session.getCommittedTick() < checkpointTick) {
+            session.reportCorruption(shard, checkpointTick, "The checkpoint is ahead of the commit log");
+            store.dropReplica(shard);
+        }
     }
 
     private void handlePoll(Order.Poll poll) {
