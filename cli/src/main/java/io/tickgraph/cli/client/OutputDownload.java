@@ -6,6 +6,7 @@ import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.server.api.OutputStatus;
+import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,9 @@ final class OutputDownload {
             boolean isSealing = !outputs.ready() && reason.isEmpty();
             if (outputs.ready() || (isSealing && !requiresTicks(outputs.outputTick() + 1, lastTick))) {
                 int lastOutputTick = Math.min(lastTick, outputs.outputTick());
+                if (outputs.ready() && lastOutputTick < lastTick) {
+                    checkNotSuspect(lastTick);
+                }
                 List<Archive.OutputPart> parts = selectParts(outputs.parts(), lastOutputTick);
                 try {
                     if (nextTick == 0) {
@@ -99,6 +103,15 @@ final class OutputDownload {
                 waitListener.accept(reason);
             }
             backoff.sleepBeforeRetry();
+        }
+    }
+
+    /** The outputs end before a tick that has become suspect since the caller read the run's status. */
+    private void checkNotSuspect(int lastTick) throws IOException {
+        RunStatus status = client.getRun(runId);
+        if (status.hasSuspectTicks() && status.firstSuspectTick() <= lastTick) {
+            throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
+                    + " could not be reproduced. Repeat the command to write the earlier ticks. " + status.reason());
         }
     }
 

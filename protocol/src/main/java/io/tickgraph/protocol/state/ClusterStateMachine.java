@@ -101,11 +101,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                                 state,
                                 update.runId(),
                                 run -> RunUpdates.applyUpdate(
-                                        state,
-                                        run,
-                                        state.isBeforeVersionThree()
-                                                ? update
-                                                : UnrewrittenJars.convertFaults(run, update))),
+                                        state, run, UnrewrittenJars.convertFaults(state, run, update))),
                         update.runId());
         };
     }

@@ -128,7 +128,8 @@ final class Recomputations {
             // chance. From version 4, no damaged graph copy can explain a committed tick of a failed recomputation.
             boolean isIrreproducible = mismatchTick.isPresent()
                     && !(run.lifecycle().hasFailure() && state.isBeforeVersionFour())
-                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll();
+                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll()
+                    && (state.isBeforeVersionFour() || !UnrewrittenJars.mayDiffer(state, run.getSpec()));
             return purpose.isRetry() || isIrreproducible
                     ? deliverFailure(state, run, target, mismatchTick)
                     : startRecomputation(
@@ -179,7 +180,8 @@ final class Recomputations {
                 && VerifiedTicks.isIndisputable(target, mismatchTick.getAsInt());
         boolean isSuspect = mismatchTick.isPresent()
                 && !isOwnFault
-                && (state.isBeforeVersionThree() || !UnrewrittenJars.hasUnrewrittenJar(run.getSpec()));
+                && !UnrewrittenJars.mayDiffer(state, run.getSpec())
+                && !isRepairOfSampledJar(state, run, target);
         if (mismatchTick.isPresent()) {
             reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result";
             if (isSuspect) {
@@ -187,8 +189,10 @@ final class Recomputations {
                 lifecycle = lifecycle.withSuspectTick(mismatchTick.getAsInt());
             } else if (isOwnFault) {
                 reason += ", on which two machines had agreed. A worker's processor or memory is probably faulty.";
+            } else if (UnrewrittenJars.mayDiffer(state, run.getSpec())) {
+                reason = UnrewrittenJars.explainDifference(run.getSpec(), reason);
             } else {
-                reason = UnrewrittenJars.explainDifference(reason);
+                reason += ". The jar's ticks were executed once, and it is probably not deterministic.";
             }
         }
         ClusterState marked = state.putRun(
@@ -208,6 +212,16 @@ final class Recomputations {
                 ? SuspectTick.markRelatives(marked.putRun(markedTarget), markedTarget)
                 : applyRetirement(
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
+    }
+
+    /** No user has asked for a repair, so it must not withdraw ticks that were never promised to be reproducible. */
+    private static boolean isRepairOfSampledJar(ClusterState state, RunRecord run, RunRecord target) {
+        RunSpec spec = target.getSpec().getSpecAt(run.getSpec().finalTick());
+        return !state.isBeforeVersionFour()
+                && (run.submission().hasGoal(Submission.Goal.OUTPUTS)
+                        || run.submission().hasGoal(Submission.Goal.HISTORY))
+                && spec.modelJar().isPresent()
+                && !spec.executesTwice();
     }
 
     private static boolean lacksOnlySnapshot(RunRecord run) {

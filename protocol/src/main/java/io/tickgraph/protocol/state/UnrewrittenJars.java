@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.List;
 
 /**
@@ -11,27 +12,36 @@ import java.util.List;
 final class UnrewrittenJars {
     private UnrewrittenJars() {}
 
-    static boolean hasUnrewrittenJar(RunSpec spec) {
+    private static boolean hasUnrewrittenJar(RunSpec spec) {
         return spec.modelJar().isPresent() && ModelLoader.hasUnrewrittenJar(Scenario.parseJson(spec.scenarioJson()));
     }
 
+    /** From format version 4, this includes the jars of all earlier releases, which rewrote fewer calls. */
+    static boolean mayDiffer(ClusterState state, RunSpec spec) {
+        return state.isBeforeVersionFour()
+                ? !state.isBeforeVersionThree() && hasUnrewrittenJar(spec)
+                : spec.modelJar().isPresent() && !StoredVersion.isAfterThirdVersion(spec.scenarioJson());
+    }
+
     /** Returns {@code update} with a plain failure in place of each fault in a committed tick of such a run. */
-    static Command.UpdateRun convertFaults(RunRecord run, Command.UpdateRun update) {
+    static Command.UpdateRun convertFaults(ClusterState state, RunRecord run, Command.UpdateRun update) {
         List<RunChange> changes = update.changes().stream()
                 .map(change -> change instanceof RunChange.ReportFault fault
                                 && fault.tick() <= run.getCommittedTick()
-                                && hasUnrewrittenJar(run.getSpec())
-                        ? new RunChange.Fail(explainDifference(fault.reason()))
+                                && mayDiffer(state, run.getSpec())
+                        ? new RunChange.Fail(explainDifference(run.getSpec(), fault.reason()))
                         : change)
                 .toList();
         return new Command.UpdateRun(update.runId(), update.epoch(), update.sequence(), changes);
     }
 
     /** Appends the likely cause and the upgrade step to {@code difference}, a sentence without its period. */
-    static String explainDifference(String difference) {
+    static String explainDifference(RunSpec spec, String difference) {
         return difference
-                + ". tickgraph 0.1.0 executed this run's jar under other rules, such as the machine's time zone "
-                + "and locale. 'tickgraph results' still writes the stored results, which this release cannot confirm. "
+                + (hasUnrewrittenJar(spec)
+                        ? ". tickgraph 0.1.0 executed this run's jar under other rules, such as the machine's time zone and locale"
+                        : ". An earlier release executed this run's jar under other rules, such as the order of parallel sums")
+                + ". 'tickgraph results' still writes the stored results, which this release cannot confirm. "
                 + "To upgrade, submit the scenario as a new run.";
     }
 }

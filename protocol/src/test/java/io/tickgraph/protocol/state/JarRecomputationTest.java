@@ -3,6 +3,7 @@ package io.tickgraph.protocol.state;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -46,5 +47,28 @@ class JarRecomputationTest {
         assertEquals(
                 expectsMark ? OptionalInt.of(FIRST_WRONG_TICK) : OptionalInt.empty(),
                 fixture.getRun(targetId).lifecycle().firstSuspectTick());
+    }
+
+    @ParameterizedTest(name = "scenarioVersion={0}, replaysAll={1}, goal={2}")
+    @CsvSource({
+        "3, true, OUTPUTS, false",
+        "3, true, SNAPSHOT, false",
+        "4, false, OUTPUTS, false",
+        "4, false, SNAPSHOT, true"
+    })
+    void marksNoTickOfAnEarlierReleaseOrInARepairOfASampledJar(
+            int scenarioVersion, boolean replaysAll, Submission.Goal goal, boolean expectsMark) {
+        var fixture = new StateFixture();
+        var jar = new BlobRef("0".repeat(64), 1);
+        String scenarioJson = "{\"format_version\":" + scenarioVersion
+                + ",\"seed\":1,\"ticks\":10,\"model\":{\"name\":\"sum\",\"jar_sha256\":\"" + jar.sha256() + "\"}}";
+        long targetId = fixture.startRun(fixture.submitRun(scenarioJson, Optional.of(jar), replaysAll));
+        fixture.updateRun(targetId, createCommit(0, 8));
+
+        fixture.applyCommand(new Command.Recompute(new Submission.Recomputation(targetId, goal, 0), 5));
+        fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
+        fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
+
+        assertEquals(expectsMark, fixture.getRun(targetId).lifecycle().isSuspect(FIRST_WRONG_TICK));
     }
 }
