@@ -11,7 +11,10 @@
 [heaps that are too small](bug-heap-limit-run-never-resumes-after-worker-restart.md) makes none yield. Yielding on trial for a limited time was rejected, because
 `verified_tick` does not resume after a gap.
 
-The condition is necessary but not sufficient. Standbys still yield in vain if fragmentation, or the heap of other runs' primaries, keeps the run paused.
+The same tester saw the opposite: a run that its user had paused kept its standbys, and an executing run had none. The paused run's now yield while a worker of
+an executing run cannot hold twice the memory of its primaries. That takes a moment, in which the executing run may commit its first ticks after one execution.
+
+The condition for a stall is necessary but not sufficient. Standbys still yield in vain if fragmentation, or the heap of other runs' primaries, keeps the run paused.
 
 **Test.** `StandbyYieldTest`.
 

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
+import java.util.Arrays;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,24 @@ class StandbyYieldTest {
             assertEquals(
                     script.getRun(runId).getCommittedTick(),
                     script.getRun(runId).getVerifiedTick());
+        }
+    }
+
+    /** A worker holds seven executors: the two primaries of both runs, and three of their four standbys. */
+    @Test
+    void givesMemoryOfPausedRunsStandbysToExecutingRun() {
+        long shardBytes = Arrays.stream(WORKLOAD.spec.memoryBytes()).max().orElseThrow();
+        try (var script = new ScriptedRun(1, WORKLOAD, 3, 7 * shardBytes)) {
+            script.runUntilTick(5);
+            script.pauseRun();
+            long runId = submitRun(script, "second", WORKLOAD.spec);
+
+            script.runUntil(
+                    "a standby for every shard of the second run",
+                    () -> script.getRun(runId).activity().events().stream()
+                                    .anyMatch(event -> event.type() == RunEvent.Type.VERIFICATION
+                                            && event.detail().contains("again"))
+                            || script.getRun(runId).getVerifiedTick() >= 20);
         }
     }
 

@@ -5,11 +5,14 @@ import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Decides whether the standbys of other runs have the memory that a run lacks. A standby that yields in vain verifies no tick. */
@@ -21,7 +24,7 @@ public final class StandbyMemory {
 
     /** Returns false if {@code workers} cannot hold {@code run} beside the primaries of the other runs, however it is placed. */
     public static boolean mayEndShortage(ClusterState state, RunRecord run, Collection<WorkerView> workers) {
-        Map<String, Long> primaryBytesByWorker = sumOtherPrimaries(state, run);
+        Map<String, Long> primaryBytesByWorker = sumPrimaries(state, other -> other.id() != run.id());
         List<FreeMemory> machines =
                 workers.stream()
                         .collect(Collectors.groupingBy(
@@ -37,10 +40,31 @@ public final class StandbyMemory {
                         run.getSpec(), machines.stream().mapToLong(FreeMemory::machineBytes));
     }
 
-    private static Map<String, Long> sumOtherPrimaries(ClusterState state, RunRecord run) {
+    /**
+     * Returns the workers of the executing runs that prefer standbys, if one of them cannot hold a standby beside each primary
+     * of all runs. A run that its user has paused leaves them the memory of its own standbys.
+     */
+    public static Set<String> findContendedWorkers(ClusterState state, Collection<WorkerView> workers) {
+        Set<String> names = state.getLiveRuns().stream()
+                .filter(run -> run.lifecycle().getState() == RunState.RUNNING
+                        && run.getSpec().prefersStandbys())
+                .flatMap(run -> run.activity().workerNames().stream())
+                .collect(Collectors.toSet());
+        Map<String, Long> primaryBytesByWorker = sumPrimaries(state, _ -> true);
+        boolean isContended = workers.stream()
+                .filter(worker -> names.contains(worker.identity().name()))
+                .anyMatch(worker ->
+                        2 * primaryBytesByWorker.getOrDefault(worker.identity().name(), 0L)
+                                > Math.min(
+                                        worker.capacity().memoryLimitBytes(),
+                                        worker.capacity().machineMemoryBytes()));
+        return isContended ? names : Set.of();
+    }
+
+    private static Map<String, Long> sumPrimaries(ClusterState state, Predicate<RunRecord> isCounted) {
         var bytesByWorker = new HashMap<String, Long>();
         for (RunRecord other : state.getLiveRuns()) {
-            if (other.id() != run.id() && other.lifecycle().isActive()) {
+            if (isCounted.test(other) && other.lifecycle().isActive()) {
                 List<Activity.ShardLayout> shards = other.activity().shards();
                 for (int shard = 0; shard < shards.size(); shard++) {
                     bytesByWorker.merge(

@@ -21,6 +21,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +64,7 @@ final class ClusterObserver {
     }
 
     ClusterView createView(RunRecord run, Set<String> poolNames, LoadEstimate load, int nextVersion) {
-        refreshAwaitedWorkers(run.id());
+        refreshAwaitedWorkers(run);
         var workers = new LinkedHashMap<String, WorkerState>();
         for (WorkerReports worker : poller.getWorkers()) {
             String name = worker.getName();
@@ -129,20 +130,24 @@ final class ClusterObserver {
         return status.map(Report.Status::executorLimits).orElse(ExecutorLimits.UNLIMITED);
     }
 
-    /** Finds the workers of the other runs whose shortage of memory the standbys could end. */
-    private void refreshAwaitedWorkers(long runId) {
+    /** Finds the workers of the other runs whose shortage of memory the standbys could end, or that need the memory of idle ones. */
+    private void refreshAwaitedWorkers(RunRecord ownRun) {
         ClusterState state = services.commitLog().getLocalState();
         if (state.sequence() != observedSequence) {
             observedSequence = state.sequence();
             runsWithoutMemory = state.runs().stream()
-                    .filter(run -> run.id() != runId && run.lifecycle().isActive())
+                    .filter(run -> run.id() != ownRun.id() && run.lifecycle().isActive())
                     .filter(run -> isStalledForMemory(run) || run.activity().awaitsMemory())
                     .toList();
         }
         awaitedWorkerNames = runsWithoutMemory.stream()
                 .filter(run -> StandbyMemory.mayEndShortage(state, run, listCandidateWorkers(run)))
                 .flatMap(run -> run.activity().workerNames().stream())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        if (ownRun.lifecycle().isPausedByUser()) {
+            awaitedWorkerNames.addAll(StandbyMemory.findContendedWorkers(
+                    state, services.directory().getUsableWorkers()));
+        }
     }
 
     /** A drained worker is the last resort of a stalled run, but no target of an evacuation. */
