@@ -3,8 +3,10 @@ package io.tickgraph.engine.models;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.util.Arrays;
@@ -14,6 +16,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the algorithm models with sequential computations on an edge list. */
 class GraphAlgorithmTest extends ModelTestBase {
@@ -36,6 +41,39 @@ class GraphAlgorithmTest extends ModelTestBase {
                 assertEquals(distances[id], sssp.getFinalDouble(id));
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bfs, source=1, source=4, cannot change the source",
+        "sssp, source=1, source=4, cannot change the source",
+        "pagerank, iterations=3, iterations=8, last iteration in tick 3",
+        "pagerank, iterations=3, damping=0.5, last iteration in tick 3",
+        "pagerank, iterations=8, iterations=3, must exceed the fork's tick 3"
+    })
+    void refusesForkWhoseOverrideCannotTakeEffect(
+            String name, String parameter, String override, String expectedMessage) throws IOException {
+        Graph graph = createDirectedGraph();
+        Scenario parent = ModelRun.createScenario(3, "name = '" + name + "'", parameter);
+        Scenario unchanged = parent.withOverrides(List.of("ticks=9"));
+        OutputRecorder.loadLineage(graph, List.of(parent, unchanged));
+
+        List<Scenario> lineage = List.of(parent, unchanged.withOverrides(List.of("model." + override)));
+        String message = assertThrows(InvalidInputException.class, () -> OutputRecorder.loadLineage(graph, lineage))
+                .getMessage();
+        assertTrue(message.contains(expectedMessage), message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8})
+    void forkBeforeLastIterationEqualsNewRun(int iterationCount) throws IOException {
+        Graph graph = createDirectedGraph();
+        Scenario parent = ModelRun.createScenario(3, "name = 'pagerank'", "iterations=5");
+        Scenario fork = parent.withOverrides(List.of("ticks=9", "model.iterations=" + iterationCount));
+
+        assertEquals(
+                OutputRecorder.runReference(graph, OutputRecorder.loadLineage(graph, List.of(fork))).digests,
+                OutputRecorder.runReference(graph, OutputRecorder.loadLineage(graph, List.of(parent, fork))).digests);
     }
 
     @Test

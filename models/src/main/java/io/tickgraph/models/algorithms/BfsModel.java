@@ -14,7 +14,7 @@ public final class BfsModel implements Model {
 
     @Override
     public VertexProgram configure(ModelBuilder builder) {
-        long sourceId = builder.requireVertexId(builder.getParameters().get("source"));
+        long sourceId = ForkChecks.requireSourceId(builder);
         return MinimumPropagation.declareProgram(
                 builder, builder.addField("depth", FieldType.INT64), 1, id -> id == sourceId ? 0 : Long.MAX_VALUE);
     }

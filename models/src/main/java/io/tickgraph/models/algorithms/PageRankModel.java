@@ -8,6 +8,7 @@ import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
@@ -25,15 +26,41 @@ public final class PageRankModel implements Model {
     @Override
     public VertexProgram configure(ModelBuilder builder) {
         Parameter parameters = builder.getParameters();
-        int iterationCount = parameters.get("iterations").asIntIn(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        int iterationCount = readIterationCount(parameters);
+        ForkChecks.findParent(builder).ifPresent(parent -> checkFork(parent, parameters));
         builder.setExpectedTraffic(1 + Long.BYTES, Math.max(1, iterationCount));
         return new Program(
-                parameters.get("damping").asDoubleIn(0, 1, 0.85),
+                readDamping(parameters),
                 iterationCount,
                 (double) builder.getGraph().vertexCount(),
                 builder.addField("rank", FieldType.DOUBLE),
                 builder.addSignalType("rank", Long.BYTES).buildCombined(Combiner.of(Reduction.SUM)),
                 builder.addAggregate("dangling_rank", Reduction.SUM));
+    }
+
+    private static int readIterationCount(Parameter parameters) {
+        return parameters.get("iterations").asIntIn(0, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    private static double readDamping(Parameter parameters) {
+        return parameters.get("damping").asDoubleIn(0, 1, 0.85);
+    }
+
+    /** The last iteration sends no ranks, so none can follow it. Before it, the fork's first tick is always an iteration. */
+    private static void checkFork(ScenarioHistory.Ancestor parent, Parameter parameters) {
+        int parentCount = readIterationCount(parent.parameters());
+        int iterationCount = readIterationCount(parameters);
+        if (parentCount <= parent.lastTick()
+                && (iterationCount != parentCount || readDamping(parameters) != readDamping(parent.parameters()))) {
+            throw parameters.createError(
+                    "a fork cannot change iterations or damping after the parent's last iteration in tick "
+                            + parentCount + "; fork at an earlier tick");
+        }
+        if (iterationCount != parentCount && iterationCount <= parent.lastTick()) {
+            throw parameters
+                    .get("iterations")
+                    .createError("must exceed the fork's tick " + parent.lastTick() + "; fork at an earlier tick");
+        }
     }
 
     private record Program(

@@ -32,7 +32,7 @@ public final class SsspModel implements Model {
                         builder.getGraph().findEdgeAttribute("weight").orElse(null)))
                 .buildCombined(Combiner.of(Reduction.MIN));
         return new Program(
-                builder.requireVertexId(builder.getParameters().get("source")),
+                ForkChecks.requireSourceId(builder),
                 builder.addField("distance", FieldType.DOUBLE),
                 signal,
                 builder.addCounter("updated"));
