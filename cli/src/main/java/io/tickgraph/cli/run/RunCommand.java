@@ -5,6 +5,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.ClusterUnavailableException;
+import io.tickgraph.cli.cluster.LocalClusterOptions;
 import io.tickgraph.cli.console.ModelOutput;
 import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.results.OutputTables;
@@ -139,8 +140,9 @@ public final class RunCommand implements Callable<Integer> {
 
     private int runLocally(Scenario scenario, GraphManifest graph, OutputDirectory output) throws IOException {
         String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
+        LocalClusterOptions options = TemporaryCluster.SINGLE_WORKER.withMachines(scenario.verifiesAll() ? 2 : 1);
         try (var local = TemporaryCluster.startCluster(
-                output.getPath().resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
+                output.getPath().resolve(".cluster-" + inputHash.substring(0, 16)), options)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);
             if (submitted.committedTick() >= 0) {
                 System.err.println("Resuming after tick " + submitted.committedTick());

@@ -112,7 +112,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
         var execution = new LocalExecution(initialModel, model, task.getForkTick(), scenario.getFinalTick());
         var modelsByFirstTick = new TreeMap<>(Map.of(0, initialModel));
         modelsByFirstTick.put(task.getForkTick() + 1, model);
-        boolean isJar = scenario.getModelJarSha256().isPresent();
+        boolean isVerified = scenario.getModelJarSha256().isPresent() || scenario.verifiesAll();
         var hashes = new ResultHashes(execution);
         var details = RunDetails.describeLocalRun(
                 labels.name(),
@@ -132,11 +132,11 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 ModelDefinition tickModel = execution.getModelAt(totals.tick());
                 ticks.writeTick(totals.tick(), totals.digest(), tickModel, totals.counters());
                 tables.appendEncodedTick(totals.tick(), tickModel, totals.outputs());
-                if (isJar) {
+                if (isVerified) {
                     hashes.addTick(totals);
                 }
             });
-            if (isJar) {
+            if (isVerified) {
                 verifyRun(task, execution, hashes.toArray());
             }
             graph.checkUnchanged();
@@ -150,6 +150,14 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     /** Follows the first execution, so that a run needs the memory of only one at a time. */
     private void verifyRun(RunTask task, LocalExecution execution, long[] expectedHashes) throws IOException {
         Scenario scenario = task.scenario();
+        if (scenario.getModelJarSha256().isEmpty()) {
+            int tick = Arrays.mismatch(expectedHashes, openReplayProcess().replayRun(task, threadsPerRun));
+            if (tick >= 0) {
+                graph.checkUnchanged();
+                throw new CorruptStateException("Two executions gave different results at tick " + tick);
+            }
+            return;
+        }
         if (scenario.replaysAll()) {
             compareHashes(expectedHashes, openReplayProcess().replayRun(task, threadsPerRun));
         }
