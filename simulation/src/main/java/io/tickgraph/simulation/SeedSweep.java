@@ -27,10 +27,22 @@ public record SeedSweep(Map<Long, Throwable> failures, Map<String, Long> seedCou
         return sweep;
     }
 
+    private static LongFunction<Simulation.Result> selectSeedRunner() {
+        String mode = System.getProperty("mode", "");
+        return switch (mode) {
+            case "" -> Simulation::runSeed;
+            case "standby" -> seed -> Simulation.runSeedWithStandbys(seed, false);
+            case "miscalculation" -> seed -> Simulation.runSeedWithStandbys(seed, true);
+            case "selection" -> seed -> Simulation.runSeedWithStandbys(seed, Workload.SELECTION_VARIANT);
+            default ->
+                throw new IllegalArgumentException("mode=" + mode + " must be standby, miscalculation or selection");
+        };
+    }
+
     /** Takes the first seed and the number of seeds. {@code -Dtrace=true} prints each fault and recovery. */
     public static void main(String[] arguments) {
         long seedCount = Long.parseLong(arguments[1]);
-        SeedSweep sweep = runSeeds(Long.parseLong(arguments[0]), seedCount);
+        SeedSweep sweep = runSeeds(Long.parseLong(arguments[0]), seedCount, selectSeedRunner());
         sweep.seedCounts().forEach((path, count) -> System.out.printf(Locale.ROOT, "%8d %s%n", count, path));
         sweep.failures().forEach((seed, failure) -> System.out.println("seed " + seed + ": " + failure));
         if (seedCount == 1) {
