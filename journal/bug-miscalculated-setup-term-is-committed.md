@@ -12,6 +12,9 @@
 and `SetupRepeater` computes at most 32 MiB of terms at a time, since built-in models compute them in the worker's heap. The
 merging of terms and counters still happens once; it is a few additions per shard.
 
+Two of 200 seeds then found an older mistake: a flipped tick number made the executor return no term, and hashing that threw
+an exception instead of checking the state.
+
 **Test.** `MiscalculationTest.commitsNoTickAfterMiscalculatedSetupTerm` and `keepsSelectionsUnderRandomFaults`.
 
 **Cost.** Each term is computed three times, and the log records of such ticks contain the rounds.

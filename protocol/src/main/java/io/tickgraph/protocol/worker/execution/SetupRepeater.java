@@ -24,19 +24,21 @@ final class SetupRepeater {
     /** Throws a {@link SetupLog.TermMismatchException} if {@code executor} has intact memory and computes another term. */
     void repeatRounds(long[] setupLog, ShardExecutor executor) {
         SetupLog.visitRounds(setupLog, (globals, expectedHash) -> {
-            if (computeTermHash(globals, executor) != expectedHash) {
+            if (!reproducesTerm(globals, expectedHash, executor)) {
                 executor.verifyState();
                 throw new SetupLog.TermMismatchException();
             }
         });
     }
 
-    private long computeTermHash(long[] globals, ShardExecutor executor) {
+    private boolean reproducesTerm(long[] globals, long expectedHash, ShardExecutor executor) {
         int reservedBytes = Math.clamp(
                 Objects.requireNonNull(plan).estimateSetupTermBytes(globals), 0, SetupRunner.MAX_RUNNING_TERM_BYTES);
         freeTermBytes.acquireUninterruptibly(reservedBytes);
         try {
-            return SetupTerm.hashTerm(executor.computeSetup(globals));
+            // An executor whose tick number has a flipped bit takes the round for a stale one, and returns no term.
+            long[] term = executor.computeSetup(globals);
+            return term.length > 0 && SetupTerm.hashTerm(term) == expectedHash;
         } finally {
             freeTermBytes.release(reservedBytes);
         }
