@@ -60,7 +60,7 @@ class GraphAlgorithmTest extends ModelTestBase {
 
         List<Scenario> lineage = List.of(parent, unchanged.withOverrides(List.of("model." + override)));
         String message = assertThrows(InvalidInputException.class, () -> OutputRecorder.loadLineage(graph, lineage))
-                .getMessage();
+                .toString();
         assertTrue(message.contains(expectedMessage), message);
     }
 
