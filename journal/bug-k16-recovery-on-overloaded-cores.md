@@ -16,7 +16,7 @@ The second loss came later in the runs, so it had more ticks to recompute.
 Most of it is fixed cost of five new JVMs. Of the 149 s, their JIT compilers took 67, their event loops 46 and their compute threads 4.
 The recomputations also isolated a healthy worker 16 times, which moved its shards.
 
-**Fix.** None. [Backups](backups.md) bound the ticks to recompute by the speed before the loss, and nothing bounds the speed after it.
+**Fix.** None was tried; fewer polls and a longer timeout for peers under overload are the candidates. [Backups](backups.md) bound the ticks to recompute by the speed before the loss, and nothing bounds the speed after it.
 
 **Test.** `BackupTest.commitsWithinTwoMinutesOnWorkersThatAreOverloadedAfterTheLoss`, expected to fail. It slows only the computation, and shows
 that the run completes once the load ends.

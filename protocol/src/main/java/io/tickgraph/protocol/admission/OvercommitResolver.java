@@ -23,6 +23,9 @@ public final class OvercommitResolver {
     /** A shorter stall may end by itself. Also the time that one suspension has to take effect. */
     private static final long STALL_TIMEOUT_NANOS = 5 * SECOND_NANOS;
 
+    /** The time in which standbys yield their memory to an evacuation, and light shards move. */
+    private static final long EVACUATION_TIMEOUT_NANOS = 20 * SECOND_NANOS;
+
     /** A smaller excess over a reservation is not the cause of a full disk. */
     private static final long MIN_EXCESS_BYTES = 16L << 20;
 
@@ -95,7 +98,24 @@ public final class OvercommitResolver {
                 : resolveMemoryStall()
                         .or(() -> new SnapshotEviction(state, capacity, timers)
                                 .planEviction(listStalledRuns(Stall.Resource.DISK)))
-                        .or(this::resolveDiskExcess);
+                        .or(this::resolveDiskExcess)
+                        .or(this::resolveBlockedEvacuation);
+    }
+
+    /** A run that its user has paused would keep its memory, and so the drain from ending, until it is resumed. */
+    private Optional<Command> resolveBlockedEvacuation() {
+        return activeRuns.reversed().stream()
+                .filter(run -> timers.hasBlockedEvacuation(EVACUATION_TIMEOUT_NANOS)
+                        && run.lifecycle().isPausedByUser()
+                        && !run.lifecycle().phase().isTerminal())
+                .findFirst()
+                .map(run -> {
+                    timers.delayResumption(run);
+                    return preemption.createSuspension(
+                            run,
+                            Lifecycle.Suspension.EXECUTORS,
+                            "Shards lack the memory to leave a drained or faulty worker");
+                });
     }
 
     /** Helps the first stalled run for which a victim remains. */

@@ -29,6 +29,7 @@ public final class RunTimers {
     private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
     private final Map<Long, Long> snapshotDeadlinesByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
+    private Map<Long, Long> evacuationStartNanosByRun = Map.of();
     private OptionalLong evictionNanos = OptionalLong.empty();
     private Map<Long, Integer> committedTicksByRun = Map.of();
     private OptionalLong lastCommitNanos = OptionalLong.empty();
@@ -39,6 +40,10 @@ public final class RunTimers {
         stallStartNanosByRun = state.runs().stream()
                 .filter(run -> run.lifecycle().stall().isPresent())
                 .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
+        evacuationStartNanosByRun = state.getLiveRuns().stream()
+                .filter(run -> run.lifecycle().isActive() && run.activity().awaitsMemory())
+                .collect(Collectors.toMap(
+                        RunRecord::id, run -> evacuationStartNanosByRun.getOrDefault(run.id(), nowNanos)));
         suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
         history.removeObsoleteEntries(state);
         history.expireTimeouts(state, nowNanos, recordCommits(state));
@@ -89,6 +94,11 @@ public final class RunTimers {
     boolean isStalledFor(RunRecord run, long durationNanos) {
         Long startNanos = stallStartNanosByRun.get(run.id());
         return startNanos != null && run.lifecycle().stall().isPresent() && nowNanos - startNanos >= durationNanos;
+    }
+
+    /** Returns whether a primary has needed further memory to leave its worker, and has not left it in {@code durationNanos}. */
+    boolean hasBlockedEvacuation(long durationNanos) {
+        return evacuationStartNanosByRun.values().stream().anyMatch(nanos -> nowNanos - nanos >= durationNanos);
     }
 
     void delayResumption(RunRecord run) {

@@ -804,6 +804,21 @@ class AdmissionTest {
     }
 
     @Test
+    void pausedRunYieldsToABlockedEvacuation() {
+        long pausedId = submitRun(30);
+        long runningId = submitRun(30);
+        long evacuatedId = submitRun(20);
+        scheduleRuns();
+        fixture.applyCommand(new Command.SetPaused(pausedId, true));
+        runSchedulerFor(30);
+        fixture.updateRun(evacuatedId, new RunChange.SetLayout(List.of("worker"), List.of(), "", 1, true));
+        runSchedulerFor(15);
+        assertActiveRuns(pausedId, runningId, evacuatedId);
+        runSchedulerFor(30);
+        assertActiveRuns(runningId, evacuatedId);
+    }
+
+    @Test
     void eventOfTargetNamesItsOwnRecomputation() {
         long targetId = submitRun(60);
         scheduleRuns();
