@@ -73,9 +73,10 @@ final class RunStore {
         }
     }
 
-    /** Returns the file that records at which sequence this sweep added the graph {@code graphId} to a cluster. */
-    Path getGraphMarker(String graphId) throws IOException {
-        return directory.resolve(".graph-" + readSweepId() + "-" + graphId);
+    /** Returns the file that records that this sweep added the graph {@code graphId} to the cluster that has {@code token}. */
+    Path getGraphMarker(String graphId, String token) throws IOException {
+        String ownerHash = DigestUtils.sha256Hex(readSweepId() + token).substring(0, HASH_LENGTH);
+        return directory.resolve(".graph-" + ownerHash + "-" + graphId);
     }
 
     /**

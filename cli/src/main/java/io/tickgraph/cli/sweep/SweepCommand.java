@@ -131,10 +131,10 @@ public final class SweepCommand implements Callable<Integer> {
                     parallelRunCount);
             executeSweep(sweep, models, store, directory, backend, progressBar);
             if (deletesRuns) {
-                backend.deleteRuns();
-                if (!graphId.equals(models.getGraph().graphId()) && Files.exists(store.getGraphMarker(graphId))) {
-                    backend.deleteGraphIfUnused(Files.readString(store.getGraphMarker(graphId)));
-                    Files.delete(store.getGraphMarker(graphId));
+                if (graphId.equals(models.getGraph().graphId())) {
+                    backend.deleteRuns();
+                } else {
+                    createClaim(client, store, graphId).deleteRunsAndGraph(backend, progressBar::printMessage);
                 }
             }
         }
@@ -150,17 +150,24 @@ public final class SweepCommand implements Callable<Integer> {
             return StoredGraphCommands.uploadGraph(client, graphDirectory).graphId();
         }
         try (var merged = SweepGraph.openGraph(graphDirectory, getScratchDirectory(), models, true)) {
-            // The copy has the id of any other graph with the same content and one shard, which a user may have
-            // uploaded.
             String graphId = GraphDirectory.readManifest(merged.directory()).graphId();
+            GraphClaim claim = createClaim(client, store, graphId);
+            long lastRunId = claim.findLastRunId();
             boolean isNew = client.listGraphs().stream()
                     .noneMatch(stored -> stored.graphId().equals(graphId));
             GraphStatus uploaded = StoredGraphCommands.uploadGraph(client, merged.directory());
             if (isNew) {
-                Files.writeString(store.getGraphMarker(graphId), Long.toString(uploaded.registrationSequence()));
+                claim.recordUpload(uploaded, lastRunId);
             }
             return graphId;
         }
+    }
+
+    private GraphClaim createClaim(ClusterClient client, RunStore store, String graphId) throws IOException {
+        return new GraphClaim(
+                client,
+                graphId,
+                store.getGraphMarker(graphId, cluster.readClusterFile().token()));
     }
 
     private Path getScratchDirectory() {

@@ -160,6 +160,39 @@ class SweepCommandTest {
     }
 
     @Test
+    void keepsGraphThatADeletedRunMayHaveUsedOrThatIsOnAnotherCluster() throws Exception {
+        writeSweep("replicates = 2\nset.ticks = 3");
+        try (Graph graph = Graph.load(directory.resolve("graph"))) {
+            ShardMerger.writeMergedGraph(graph, directory.resolve("one-shard"));
+        }
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER);
+                var other = TemporaryCluster.startCluster(directory.resolve("other"), TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            long sequence = cluster.getClient().listGraphs().getFirst().registrationSequence();
+            long otherSequence = other.getClient()
+                    .uploadGraph(directory.resolve("one-shard"), TransferListener.NONE)
+                    .registrationSequence();
+            Path marker;
+            try (Stream<Path> files = Files.list(directory.resolve("remote/runs"))) {
+                marker = files.filter(file -> file.getFileName().toString().startsWith(".graph-"))
+                        .findFirst()
+                        .orElseThrow();
+            }
+            // The sequences of two clusters can be equal by chance.
+            String content = Files.readString(marker);
+            Files.writeString(marker, content.replaceFirst("^" + sequence, Long.toString(otherSequence)));
+            runner.assertSuccess(COMMAND + "remote --cluster other/cluster --delete-runs");
+            assertEquals(1, other.getClient().listGraphs().size());
+            Files.writeString(marker, content);
+
+            String run = runner.assertSuccess("run sir.toml --graph one-shard --detach --cluster cluster");
+            cluster.getClient().deleteRun(Long.parseLong(run));
+            assertSweepReports("tickgraph graph delete", "remote --cluster cluster --delete-runs");
+            assertEquals(1, cluster.getClient().listGraphs().size());
+        }
+    }
+
+    @Test
     void attachesToForkWhoseParentWasDeleted() throws Exception {
         writeSweep("""
                 fork = { tick = 5 }
