@@ -167,14 +167,18 @@ public final class RunUpdateProposer {
         return fault.isDifference() ? RunEvent.Type.DIVERGENCE : RunEvent.Type.ERROR;
     }
 
-    /** Blames the worker for a committed tick on which two machines have agreed, so that it loads the model again. */
+    /**
+     * Counts as corruption a fault in a committed tick on which two machines have agreed, and with standbys any difference
+     * in an uncommitted tick, whoever has found it.
+     */
     private Report.Fault reclassifyFault(Report.Fault fault) {
         int tick = fault.tick();
         // With verify = "all", two machines have also executed the ticks of a commit that is in flight.
         boolean isIndisputable =
                 (run.getSpec().verifiesAll() && run.getSpec().modelJar().isEmpty() && tick <= proposedTick)
                         || VerifiedTicks.isIndisputable(run, tick);
-        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && isIndisputable
+        boolean isDiscardable = run.getSpec().prefersStandbys() && fault.isDifference() && tick > proposedTick;
+        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && (isIndisputable || isDiscardable)
                 ? new Report.Fault(fault.shard(), tick, fault.cause(), Report.Fault.Kind.CORRUPTION)
                 : fault;
     }

@@ -82,7 +82,9 @@ public final class StandbyRule {
                 waitsByShard.remove(shard);
             }
         }
-        recordUnverifiedShards(lastTick, secondTicks);
+        if (lastTick > window.getCommitted().tick()) {
+            recordUnverifiedShards(lastTick, secondTicks);
+        }
         return new Limit(
                 lastTick,
                 Math.min(lastTick, verifiedTick) - window.getCommitted().tick());

@@ -10,9 +10,12 @@ import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.protocol.state.VerifiedTicks;
 import io.tickgraph.storage.LogPosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -116,6 +119,24 @@ class CommitRuleTest {
 
         int sizeBytes = new ClusterStateMachine().encodeCommand(new Command.UpdateRun(1, 1, 1, List.of(commit))).length;
         assertTrue(sizeBytes < 8 << 20, "sizeBytes=" + sizeBytes);
+    }
+
+    @Test
+    void announcesVerifiedCommitsOnlyWithACommit() {
+        var earlier = new RunEvent(0, RunEvent.Type.VERIFICATION, -1, 0, 0, "", VerifiedTicks.UNVERIFIED_PREFIX);
+        var details = new ArrayList<String>();
+        var standbyRule = new StandbyRule(window, rule, List.of(earlier), details::add, 0);
+        standbyRule.setAwaitedShards(BitSet.valueOf(new long[] {1}));
+        for (int standbyTick = 4; standbyTick <= 5; standbyTick++) {
+            List<CommitRule.Confirmation> confirmations = List.of(
+                    new CommitRule.Confirmation("a", getPosition(6), 6, -1, true),
+                    new CommitRule.Confirmation("b", getPosition(6), standbyTick, -1, true));
+
+            assertEquals(
+                    standbyTick,
+                    standbyRule.limitCommit(6, _ -> confirmations, 0).lastTick());
+            assertEquals(standbyTick - 4, details.size());
+        }
     }
 
     private int findTick(CommitRule.Confirmation... confirmations) {
