@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -162,10 +163,32 @@ public record TextLayout(
                 && TextSample.splitLine(line, delimiter).length == columnCount;
     }
 
-    /** Returns whether {@code record} has several lines, each of which is a row without its quotes. */
+    /** Returns whether {@code record} has several lines, each of which is a row or a comment without its quotes. */
     boolean mayBeJoinedRows(String record) {
-        List<String> lines = record.lines().filter(line -> !line.isBlank()).toList();
-        return lines.size() > 1 && lines.stream().allMatch(line -> hasUnspacedFields(line.replace("\"", "")));
+        List<String> lines =
+                record.replace("\"", "").lines().filter(line -> !line.isBlank()).toList();
+        return lines.size() > 1
+                && lines.stream()
+                        .allMatch(line -> hasUnspacedFields(line)
+                                || resemblesRow(line, lines.getFirst())
+                                || (!line.equals(lines.getLast()) && (line.startsWith("#") || line.startsWith("%"))));
+    }
+
+    /** A line with a space after a separator is a row, not prose, if {@code firstLine} has one too, or digits in the same column. */
+    private boolean resemblesRow(String line, String firstLine) {
+        String[] fields = TextSample.splitLine(line, delimiter);
+        String[] firstFields = TextSample.splitLine(firstLine, delimiter);
+        return delimiter != Delimiter.WHITESPACE
+                && columnCount > 1
+                && fields.length == columnCount
+                && firstFields.length == columnCount
+                && (firstLine.contains(delimiter.getCharacter() + " ")
+                        || IntStream.range(0, columnCount)
+                                .anyMatch(index -> hasDigit(fields[index]) && hasDigit(firstFields[index])));
+    }
+
+    private static boolean hasDigit(String field) {
+        return field.chars().anyMatch(Character::isDigit);
     }
 
     /**

@@ -179,7 +179,8 @@ public final class TextTable implements Table {
         } else if (commentRule == CommentRule.AMBIGUOUS_IF_LIKE_ROW) {
             isAmbiguous = layout.mayBeRow(line);
         } else if (layout.mayBeRow(line)) {
-            if (commentRule != CommentRule.TEXT_IDS || layout.sampleRows().isEmpty()) {
+            // Escaped formulas mark an export, which has no comments.
+            if (commentRule != CommentRule.TEXT_IDS || layout.sampleRows().isEmpty() || file.hasEscapedFormulas()) {
                 return false;
             }
             isAmbiguous = true;

@@ -52,6 +52,21 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void importsUnquotedIdWithPercentSignFromAnEarlierExport() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\nP1,P2\n%C3,P2\n");
+        options.idType = IdType.TEXT;
+        options.hasEscapedFormulas = true;
+
+        assertEquals(List.of("%C3>P2", "P1>P2"), importEdges(options));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1, 2, \"a\n2, 3, b\n3, 4, d\"", "1,2,\"a\n3, 4,c\n4,5,d\"", "1,2,\"a\n# note\n4,5,d\""})
+    void rejectsStrayQuotesAroundSpacesOrComments(String rows) throws IOException {
+        assertRejected(createDirectedOptions("source,target,note\n7,8,e\n" + rows + "\n"), "line 3", "stray quotes");
+    }
+
+    @Test
     void rejectsRowsThatTwoStrayQuotesJoin() throws IOException {
         assertRejected(
                 createDirectedOptions("source,target,note\n1,2,\"\n2,3,home\r\n\n3,4,\"\n4,5,work\n"),
