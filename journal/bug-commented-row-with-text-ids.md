@@ -7,11 +7,10 @@
 **Cause.** Such a line was data on purpose, for ids such as hashtags, although nothing tells the two apart.
 
 **Fix.** It is refused unless all rows start so, as in [a column without ids](bug-comment-rows-imported-as-edges.md). That alone
-would have refused an exported id such as `%C3`, so CSV files now quote a first field that starts with `%`, as they did one with
+would have refused an exported id such as `%C3`, so `graph export` now quotes a first field that starts with `%`, as it did one with
 `#`.
 
 **Test.** `AmbiguousImportTest.importsNoRowWithTextIdsThatIsCommentedOut`,
 `ImportCommandTest.importsExportedIdsThatStartLikeAComment`.
 
-**Cost.** A first-column id with a leading `#` or `%` must be quoted. `verify` reports a difference in an earlier release's
-`state-T.csv` that has an id with a leading `%`.
+**Cost.** A first-column id with a leading `#` or `%` must be quoted.

@@ -19,9 +19,18 @@ import org.jspecify.annotations.Nullable;
  * nullable column.
  *
  * @param texts used only for a VARCHAR column
+ * @param quotesComments whether CSV quotes a text that starts with {@code %}, which the importer could take for a comment
  */
-public record ColumnFormat(TableColumn column, TextSource texts) {
+public record ColumnFormat(TableColumn column, TextSource texts, boolean quotesComments) {
     private static final Pattern UPPER_CASE_LETTER = Pattern.compile("[A-Z]");
+
+    public ColumnFormat(TableColumn column, TextSource texts) {
+        this(column, texts, false);
+    }
+
+    ColumnFormat withQuotedComments() {
+        return new ColumnFormat(column, texts, true);
+    }
 
     /** A thread-safe pure function. */
     public interface TextSource {

@@ -69,8 +69,7 @@ final class CsvEncoder implements BlockEncoder {
                 : CsvWriter.encodeText(new String(text, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
     }
 
-    /** A line that starts with % could be a comment to the importer. */
-    private static byte[] encodeFirstField(byte[] text) {
+    private static byte[] encodeWithQuotedComment(byte[] text) {
         byte[] encoded = encodeText(text);
         return encoded[0] == '%'
                 ? ('"' + new String(encoded, StandardCharsets.UTF_8) + '"').getBytes(StandardCharsets.UTF_8)
@@ -105,7 +104,9 @@ final class CsvEncoder implements BlockEncoder {
                                     column,
                                     key -> new TextCache(
                                             formats.get(key),
-                                            key == 0 ? CsvEncoder::encodeFirstField : CsvEncoder::encodeText))
+                                            formats.get(key).quotesComments()
+                                                    ? CsvEncoder::encodeWithQuotedComment
+                                                    : CsvEncoder::encodeText))
                             .findEntries(values, start + column, types.length, rowCount);
                 }
             }

@@ -72,6 +72,7 @@ public final class GraphExporter {
                             ColumnFormat.ofLabels(new TableColumn(name, SqlType.VARCHAR), attribute.categories());
                     });
         }
+        formats.set(0, formats.getFirst().withQuotedComments());
         return formats;
     }
 

@@ -12,6 +12,23 @@ import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class CsvEncoderTest {
+    /** {@code verify} compares the bytes of the state files that earlier releases wrote. */
+    @Test
+    void quotesLeadingPercentSignOnlyOnRequest() throws IOException {
+        var format = ColumnFormat.ofLabels(new TableColumn("id", SqlType.VARCHAR), List.of("%C3"));
+        var output = new ByteArrayOutputStream();
+        new CsvEncoder(List.of(format, format.withQuotedComments()), output)
+                .encodeBlock(new long[2], 2)
+                .run();
+        new CsvEncoder(List.of(format.withQuotedComments(), format), output)
+                .encodeBlock(new long[2], 2)
+                .run();
+
+        assertIterableEquals(
+                List.of("id,id", "%C3,\"%C3\"", "id,id", "\"%C3\",%C3"),
+                output.toString(StandardCharsets.UTF_8).lines().toList());
+    }
+
     @Test
     void formatsDoublesLikeTheJdk() throws IOException {
         var random = new Random(1);
