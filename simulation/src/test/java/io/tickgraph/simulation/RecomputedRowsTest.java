@@ -1,16 +1,21 @@
 package io.tickgraph.simulation;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recomputation is executed once, and its output rows differ while its digests and counters are the committed ones. */
@@ -25,7 +30,7 @@ class RecomputedRowsTest {
             script.finishRuns();
             script.cluster.checker.hasMiscalculation = true;
             script.cluster.engine.omitsNextRows = true;
-            repairOutputs(script);
+            repairOutputs(script, 1);
 
             assertFalse(script.cluster.engine.omitsNextRows);
             assertEquals(OptionalInt.empty(), script.getRun(1).lifecycle().firstSuspectTick());
@@ -45,21 +50,63 @@ class RecomputedRowsTest {
                     .orElseThrow();
             script.cluster.checker.isEnabled = false; // It rejects every failed run.
             script.cluster.engine.outputsByTick.put(wrongTick, new byte[0]);
-            repairOutputs(script);
+            repairOutputs(script, 1);
 
             assertEquals(OptionalInt.of(wrongTick), script.getRun(1).lifecycle().firstSuspectTick());
             assertEquals(parts, script.getRun(1).listBlobs().outputParts());
         }
     }
 
-    private static void repairOutputs(ScriptedRun script) throws IOException {
-        script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
-        script.runUntil("the repair", () -> hasPendingRepair(script));
-        script.runUntil("the end of the repair", () -> !hasPendingRepair(script));
+    /** One machine has no standby. */
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "1, 1"})
+    void repeatsRepairWithMiscalculatedRowsOfAnEarlierRelease(long seed, int machineCount) throws IOException {
+        try (var script = new ScriptedRun(seed, WORKLOAD, machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.deleteRun();
+            long runId = script.cluster.commitLog.getState().nextRunId();
+            script.cluster.commitLog.applyDirectly(
+                    new Command.SubmitRun("stored", 0, createThirdVersionSpec(), machineCount, Optional.empty()));
+            script.finishRuns();
+            script.cluster.checker.isEnabled = false; // It rejects a failed repair, which is repeated.
+            script.cluster.engine.omitsNextRows = true;
+            repairOutputs(script, runId);
+
+            assertFalse(script.cluster.engine.omitsNextRows);
+            assertEquals(OptionalInt.empty(), script.getRun(runId).lifecycle().firstSuspectTick());
+            if (machineCount == 1) {
+                expectFailure(AssertionError.class, "has wrong rows", script::finishRuns);
+            } else {
+                script.finishRuns();
+            }
+        }
     }
 
-    private static boolean hasPendingRepair(ScriptedRun script) {
-        return script.cluster.commitLog.getState().getRecomputations(1).stream()
+    private static RunSpec createThirdVersionSpec() {
+        RunSpec spec = WORKLOAD.spec;
+        return new RunSpec(
+                spec.graphId(),
+                spec.scenarioJson().replaceFirst("(\"format_version\" *: *)4", "$13"),
+                spec.modelJar(),
+                spec.globalPlan(),
+                spec.finalTick(),
+                spec.snapshotTicks(),
+                false,
+                spec.stateBytes(),
+                spec.memoryBytes(),
+                spec.origin(),
+                spec.tickLogBytes(),
+                false,
+                spec.resultSchema());
+    }
+
+    private static void repairOutputs(ScriptedRun script, long runId) throws IOException {
+        script.destroyBlobs(script.getRun(runId).listBlobs().outputParts());
+        script.runUntil("the repair", () -> hasPendingRepair(script, runId));
+        script.runUntil("the end of the repair", () -> !hasPendingRepair(script, runId));
+    }
+
+    private static boolean hasPendingRepair(ScriptedRun script, long runId) {
+        return script.cluster.commitLog.getState().getRecomputations(runId).stream()
                 .anyMatch(run -> run.submission().hasGoal(Submission.Goal.OUTPUTS)
                         && !(run.submission().isRetry() && run.lifecycle().hasFailure()));
     }

@@ -28,7 +28,13 @@ final class Recomputations {
         if (isForOutputs && !state.isBeforeVersionFour() && conflictsWithOutputs(state, target, purpose, tick)) {
             return state;
         }
-        RunSpec spec = target.getSpec().getSpecAt(tick).truncateAfter(tick);
+        RunSpec original = target.getSpec().getSpecAt(tick);
+        // The history of an earlier release has no hash of the rows, so only a second execution can check them.
+        boolean hasStandbys = isForOutputs
+                && !state.isBeforeVersionFour()
+                && original.modelJar().isEmpty()
+                && !original.hashesPositions();
+        RunSpec spec = original.truncateAfter(tick, hasStandbys);
         int forkTick = spec.getForkTick();
         Optional<Archive.Snapshot> base =
                 available.findLatestSnapshot(forkTick, (isForSnapshot ? tick : purpose.firstOutputTick()) - 1);

@@ -319,8 +319,8 @@ public record RunSpec(
                 prefersStandbys);
     }
 
-    /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */
-    RunSpec truncateAfter(int tick) {
+    /** Returns the spec of a recomputation, which is verified against the committed history. */
+    RunSpec truncateAfter(int tick, boolean hasStandbys) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -334,6 +334,7 @@ public record RunSpec(
                 origin,
                 tickLogBytes,
                 false,
-                new byte[0]);
+                new byte[0],
+                hasStandbys);
     }
 }
