@@ -1,6 +1,6 @@
 # An unchanged fork of a stored epidemic run differed from it
 
-**Found by** the independent test of the clients, by a model.
+**Found by** the independent test of the upgrades, by a model.
 
 **Symptom.** With a drawn `infectivity` and `probability = 1`, the fork had more infections; with an infectivity of 1e-12, it
 failed. A fork of a stored fork that had removed a rule with `cases_per_day` had other digests.

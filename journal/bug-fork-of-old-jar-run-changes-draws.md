@@ -1,6 +1,6 @@
 # An unchanged fork of a stored jar drew other values
 
-**Found by** the independent test of the clients, by a model.
+**Found by** the independent test of the upgrades, by a model.
 
 **Symptom.** A jar with a `RandomStream` of its own key had other counters after the fork tick.
 

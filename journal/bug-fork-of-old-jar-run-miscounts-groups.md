@@ -1,6 +1,6 @@
 # A fork of a stored jar had negative counts
 
-**Found by** the independent test of the clients, by a model.
+**Found by** the independent test of the upgrades, by a model.
 
 **Symptom.** A gauge that was grouped by a function under an attribute's name had negative numbers of people after the fork tick.
 

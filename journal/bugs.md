@@ -14,13 +14,16 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A pause during the first election left a new cluster without a leader](bug-bootstrap-never-elects-after-pause.md)
 - [A failed `cluster bootstrap` could not be repeated](bug-bootstrap-not-repeatable.md)
 - [The terms of a setup round ended the worker](bug-census-exhausts-worker-heap.md)
+- [`check` passed a run with unchecked counters or unreadable ticks](bug-check-ignores-counters-and-unreadable-ticks.md)
 - [`check` passed a run whose ticks could not be read](bug-check-passes-unreadable-ticks.md)
 - [`check` reported a violation in a correct fork](bug-check-reports-false-violation-in-fork.md)
 - [A classifier failed between two active ticks](bug-classifier-called-while-inactive.md)
+- [Clients waited too long, or not long enough](bug-client-timeouts.md)
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
 - [A commented-out row became an edge unless its file had recognized names](bug-commented-row-imported-without-known-header.md)
 - [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
+- [With text ids, a commented-out row was an edge](bug-commented-row-with-text-ids.md)
 - [Two bootstraps replace each other's members](bug-concurrent-bootstraps-livelock.md)
 - [Two graph exports wrote into one table](bug-concurrent-exports-corrupt.md)
 - [Two exports wrote into one file](bug-concurrent-exports-share-file.md)
@@ -40,8 +43,11 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
 - [A deferred update that adds 0 failed a correct jar](bug-deferred-update-adds-zero.md)
 - [A replaced payload failed a correct jar](bug-deferred-update-replaces-broadcast.md)
+- [`--delete-runs` could remove the graph of a starting sweep](bug-delete-runs-removes-graph-of-starting-sweep.md)
 - [A deleted working directory made a cluster refuse every jar](bug-deleted-working-directory-refuses-jars.md)
 - [A partition of a Delta Lake table was imported with its deleted rows](bug-delta-partition-accepted.md)
+- [`demo` killed a worker and reported no takeover](bug-demo-reports-no-takeover.md)
+- [A demoted run did not regain its priority when disk space was freed](bug-demoted-run-ignores-freed-disk.md)
 - [A derived random stream drew the declared one's values](bug-derived-stream-key-ignored.md)
 - [A run that could never start discarded a higher run's state without end](bug-disk-stalled-run-discards-higher-run.md)
 - [A drain counted a replica that lacked committed ticks](bug-drain-counts-outdated-replica.md)
@@ -51,8 +57,11 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A drain ended although the worker had the last copy of a blob](bug-drain-omits-unreadable-last-copy.md)
 - [A drain returned while the worker had the only copies](bug-drain-returns-with-only-copies.md)
 - [A drain within one of two machines never returned](bug-drain-small-cluster.md)
+- [A drain waited for the memory of a paused run](bug-drain-waits-for-paused-run.md)
+- [A drain did not say what it waited for](bug-drain-waits-without-reason.md)
 - [The working directory's name changed the edges](bug-enclosing-directory-as-edge-column.md)
 - [A directory above the input changed EpiHiper and SocioPatterns graphs](bug-enclosing-directory-changes-epihiper-and-sociopatterns.md)
+- [One EpiHiper activity became two layers, and `--skip-lines` was ignored](bug-epihiper-activity-in-two-layers.md)
 - [The main effect of an EpiHiper sweep was the peak of the initial state](bug-epihiper-sweep-main-effect-is-peak-of-s.md)
 - [Runs waited for each other's executors on the heap](bug-executors-deadlock-on-heap.md)
 - [An export waited for a machine that had been drained](bug-export-after-shrink.md)
@@ -61,10 +70,14 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`export` replaced a file of a result directory](bug-export-replaces-result-file.md)
 - [An export of a large live run waited until that run ended](bug-export-waits-for-its-run.md)
 - [Entries whose fsync had failed were later counted as durable](bug-failed-fsync-then-power-loss.md)
-- [The last ticks of an earlier release's failed run cannot be checked for lost rows (open)](bug-failed-old-run-may-lack-last-rows.md)
+- [The last ticks of an earlier release's run with a corrected rule cannot be checked for lost rows (open)](bug-failed-old-run-may-lack-last-rows.md)
 - [Two failures ended the repair of a run for good](bug-failed-repair-is-never-repeated.md)
 - [A failed sweep left tables of two studies](bug-failed-sweep-leaves-mixed-tables.md)
+- [A faulty disk counted as a full one in another locale](bug-faulty-disk-in-other-locale.md)
+- [A run never completed while a follower's replay was blocked](bug-final-audit-waits-for-blocked-follower.md)
+- [Finished runs could fill a coordinator's heap](bug-finished-runs-fill-coordinator-heap.md)
 - [Read errors on one worker failed a run](bug-flaky-reads-fail-run.md)
+- [A fork's `activations` had wrong start and stop rows](bug-fork-activations-miss-start-and-stop.md)
 - [The first row of a fork's new weekly table claimed a whole week](bug-fork-added-weekly-table-miscounts-ticks.md)
 - [A fork's replacement of a campaign by a stronger one missed its recipients](bug-fork-booster-misses-recipients.md)
 - [A fork changed a table's period or added dates](bug-fork-changes-table-columns.md)
@@ -76,7 +89,11 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A seed that a fork moved acted twice](bug-fork-moves-earlier-seed.md)
 - [A fork's new contact state acted one tick late](bug-fork-new-contact-state-late.md)
 - [A new target was ignored beside a parallel transition](bug-fork-new-target-ignored-beside-parallel-transition.md)
+- [An unchanged fork of a stored epidemic run differed from it](bug-fork-of-old-epidemic-run-differs.md)
+- [An unchanged fork of a stored jar drew other values](bug-fork-of-old-jar-run-changes-draws.md)
+- [A fork of a stored jar had negative counts](bug-fork-of-old-jar-run-miscounts-groups.md)
 - [A fork dropped overrides within a referenced file](bug-fork-override-in-file-ignored.md)
+- [A fork ignored pagerank's further iterations](bug-fork-pagerank-iterations-ignored.md)
 - [A fork recounted the cases of shared ticks](bug-fork-recounts-cases-of-shared-ticks.md)
 - [A fork read a gauge's changes as events](bug-fork-redefines-gauge-as-events.md)
 - [A fork made recovered people susceptible without their immunity](bug-fork-reinfection-without-immunity.md)
@@ -86,10 +103,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fork's request id ignored the parent](bug-fork-request-id-ignores-parent.md)
 - [A repeated fork got 404 after its parent's deletion](bug-fork-retry-after-parent-deletion.md)
 - [A vaccination whose index went to a later campaign exceeded its count](bug-fork-shifted-campaigns-exceed-count.md)
+- [A fork ignored a new source of bfs or sssp](bug-fork-source-ignored.md)
 - [A fork's `ticks_per_day` turned birthdays into deaths](bug-fork-ticks-per-day-kills-everyone.md)
 - [A fork gave drawn transitions other targets](bug-fork-transition-index-changes-outcome.md)
 - [A fork that changes the start of two started vaccinations is refused](bug-fork-two-edited-starts-refused.md)
 - [A fork vaccinated more people than `count`](bug-fork-vaccination-exceeds-count.md)
+- [A run with few large shards was admitted, and then paused for disk](bug-fragmented-disk-admits-run.md)
 - [A queued run's reason showed more unreserved memory than it needed](bug-fragmented-memory-reason.md)
 - [A full disk stopped the commit log, and so every deletion](bug-full-disk-blocks-deletion.md)
 - [A run lost its priority for good after a disk was full for 80 s](bug-full-disk-demotes-high-priority-run.md)
@@ -105,8 +124,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`--header` still dropped an edge below other comment headers](bug-header-option-drops-edge-below-unknown-names.md)
 - [A header cell with a line break was refused](bug-header-with-line-break.md)
 - [A people table without a header can be refused (a documented refusal)](bug-headerless-people-table-refused.md)
-- [A run near the heap limit for executors does not resume after a worker's restart (open)](bug-heap-limit-run-never-resumes-after-worker-restart.md)
-- [On several workers, a run waits without end for the executors' heap of a paused run (open)](bug-heap-refusal-on-several-workers-hangs-run.md)
+- [A run near the heap limit for executors did not resume after a worker's restart](bug-heap-limit-run-never-resumes-after-worker-restart.md)
+- [On several workers, a run waited without end for the executors' heap of a paused run](bug-heap-refusal-on-several-workers-hangs-run.md)
 - [A run that could never continue pre-empted all lower runs without end](bug-heap-stalled-run-preempts-others.md)
 - [One hung disk stopped a run from storing its results](bug-hung-disk-blocks-export.md)
 - [Some iterations over identity keys were not refused](bug-identity-table-iterated-unchecked.md)
@@ -128,16 +147,18 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A partition cost a pending snapshot a copy](bug-k10-shared-blob-deleted-during-partition.md)
 - [A start on a full disk, and a snapshot received during a member's own](bug-k13-full-disk-and-snapshot-race.md)
 - [Two jars executed in turn, and the second "waited for CPU"](bug-k15-jars-wait-for-cpu.md)
+- [Minutes without a commit after the loss of all worker disks on overloaded cores (open)](bug-k16-recovery-on-overloaded-cores.md)
 - [Recoveries without a fault, and false states](bug-k17-needless-recoveries.md)
 - [Two flipped bits cancelled in a state checksum](bug-k3-cancelling-flips.md)
 - [A miscalculation was committed under the default `verify`](bug-k3-miscalculation-is-committed.md)
-- [A cancelled run loses its unsealed rows after two failed recoveries (open)](bug-k8-cancelled-run-loses-unsealed-rows.md)
+- [A run with a failure lost its unsealed rows](bug-k8-cancelled-run-loses-unsealed-rows.md)
 - [A lost history was not restored for the forks of a deleted run, or if 0.1.0 wrote it](bug-k8-deleted-parents-history.md)
 - [Some lost data is never recomputed (open)](bug-k8-lost-data-is-not-recomputed.md)
 - [A lost snapshot cannot be recomputed after a rule is corrected (open)](bug-k8-snapshot-lost-before-rule-correction.md)
 - [A coordinator voted without the histories that it could not fetch](bug-k9-voter-lacks-history.md)
 - [A fault test waited for a pause that a snapshot made unnecessary](bug-kill-at-snapshot-tick-skips-pause.md)
 - [`cluster start` could create a second commit log](bug-killed-first-start-creates-second-log.md)
+- [A local run that was killed during its cleanup could not be repeated](bug-killed-local-run-cleanup-blocks-repetition.md)
 - [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
 - [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)
@@ -151,6 +172,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A misspelled key of a referenced file was ignored](bug-known-k6-referenced-key.md)
 - [A resumed sweep reused damaged or foreign results](bug-known-k7-sweep-reuses-damaged-parquet.md)
 - [A KONECT size line of two numbers disabled the truncation check](bug-konect-size-line-of-two-numbers.md)
+- [Concurrent large JSON bodies had no budget on a coordinator](bug-large-bodies-have-no-budget.md)
 - [Large ended runs blocked their owner's submissions](bug-large-finished-runs-block-submissions.md)
 - [A jar's large result paused and resumed its run without end](bug-large-jar-reply-pauses-repeatedly.md)
 - [A run with a large shard stayed paused although it fitted](bug-large-shard-fragmentation.md)
@@ -159,16 +181,21 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [No run started while the leader was cut off from the workers](bug-leader-without-workers-starts-nothing.md)
 - [The chart's legend showed another tick after a resize](bug-legend-tick-after-resize.md)
 - [A life table's last row ignored its `n`](bug-life-table-last-row-ignores-n.md)
+- [`verify = "all"` hung or was ignored without a cluster](bug-local-run-verify-all-hangs.md)
 - [Rows with a localized spreadsheet error were dropped as comments](bug-localized-error-row-dropped.md)
 - [Rounded codes were still accepted above 2^53 or beside a leading zero](bug-long-rounded-codes-accepted.md)
 - [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)
-- [A lost page of finished runs blocks submissions (open)](bug-lost-page-blocks-submissions.md)
+- [A lost page of finished runs blocked submissions](bug-lost-page-blocks-submissions.md)
 - [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
 - [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
-- [Executors of thousands of shards take heap outside any budget (open)](bug-many-shards-exhaust-heap.md)
+- [Two runs of thousands of shards stalled their worker and coordinator](bug-many-shards-exhaust-heap.md)
+- [A miscalculated setup round was committed, and counted as verified](bug-miscalculated-setup-term-is-committed.md)
 - [A missing part went unnoticed in a directory or a pattern](bug-missing-part-in-directory-accepted.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
+- [A run on a nearly full disk hung after a failover or a pre-emption](bug-new-epoch-waits-for-log-headroom.md)
 - [One code became the labels `1` and `1.0`](bug-numeric-label-split-across-parts.md)
+- [An earlier release's graph export was refused](bug-old-graph-export-refused.md)
+- [Without a standby, the recomputed rows of an earlier release's run are not compared (open)](bug-old-runs-recomputed-rows-are-not-compared.md)
 - [Older runs pre-empted another owner's run that was ahead of them](bug-older-runs-preempt-fair-share-backfill.md)
 - [A run paused for good when its only machine was replaced](bug-one-machine-replaced.md)
 - [A run that preceded the only worker's heartbeat never started](bug-one-machine-submit-before-worker.md)
@@ -178,8 +205,10 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Results replaced a user's file](bug-output-overwrites-input-file.md)
 - [Output rows of consecutive ticks ended a worker with a small heap](bug-output-rows-of-several-ticks-end-worker.md)
 - [Overlapping repairs deleted output rows](bug-overlapping-output-repairs-drop-rows.md)
+- [A run that no worker could hold turned off the standbys of all other runs](bug-oversized-paused-run-disables-other-runs-standbys.md)
 - [The first run of the queue could not pre-empt a run that had overtaken it](bug-overtaken-run-starves.md)
 - [The header `sender,recipient,0` became an edge](bug-pandas-count-header-as-edge.md)
+- [A bit flip in one worker's parameters failed the run and withdrew verified ticks](bug-parameter-flip-withdraws-verified-ticks.md)
 - [Parquet durations arrived in their storage unit](bug-parquet-duration-raw-units.md)
 - [Sources in a pandas index reversed all edges](bug-parquet-index-reverses-edges.md)
 - [The manifest listed a column that the Parquet file lacked](bug-parquet-names-differ-from-manifest.md)
@@ -192,6 +221,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A run that only an idle cluster admitted waited behind any paused run](bug-paused-run-blocks-queue.md)
 - [A run was paused on disks with 1.9 times its estimate](bug-paused-with-twice-the-estimated-disk.md)
 - [An ignored column of people was not reported](bug-people-first-column-dropped-silently.md)
+- [Parts of a people table became edge files](bug-people-parts-imported-as-edges.md)
 - [A weekly table had an extra row while its run was unfinished](bug-period-table-has-extra-row-during-run.md)
 - [Pre-emptions and unrelated faults failed a correct run](bug-preemptions-count-as-corrupt-attempts.md)
 - [The Python client deadlocked on a command's stdout](bug-python-deadlocks-on-stdout.md)
@@ -204,49 +234,62 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [One read-only disk stopped forks and exports](bug-read-only-disk-blocks-forks.md)
 - [`read_table` returned ticks that became suspect during its wait](bug-read-table-misses-suspect-ticks.md)
 - [`read_table` timed out on a healthy long run](bug-read-table-times-out-on-long-run.md)
+- [A recomputation stored rows that it had miscalculated](bug-recomputation-stores-miscalculated-rows.md)
 - [An ended run with a record above 64 MiB stays in the commit log (open)](bug-record-above-64-mib-stays-in-log.md)
+- [A shard whose signals a worker refused did not pause its run with that limit](bug-refused-signals-pause-repeatedly.md)
 - [A threshold by group ended every coordinator](bug-regional-threshold-kills-coordinators.md)
 - [An oversized commit was retried forever](bug-regional-threshold-never-commits.md)
 - [A new host name paused every run of a cluster of one machine](bug-renamed-worker-pauses-all-runs.md)
 - [The HTTP API dropped the first of two equal keys](bug-repeated-json-key-accepted.md)
+- [Repeated outages postponed a takeover without limit](bug-repeated-outages-postpone-takeover.md)
 - [A repeated vaccine was given in every tick](bug-repeated-vaccine-doses-every-tick.md)
+- [A replaced coordinator's machine took its replacement's name in the heartbeats](bug-replaced-coordinator-sends-heartbeats.md)
 - [A replaced coordinator's old machine took the vote again](bug-replaced-coordinator-takes-vote.md)
 - [A requested snapshot of the final tick was dropped](bug-requested-final-snapshot-evicted.md)
 - [A requested snapshot was aborted without a fault](bug-requested-snapshot-aborted-without-fault.md)
 - [A lost snapshot of `snapshot_ticks` was not restored](bug-requested-snapshot-stays-lost.md)
 - [After a restart, a run committed on one machine of three](bug-restart-commits-on-one-machine.md)
 - [A restarted coordinator exhausted the leader's heap](bug-restart-with-large-log-ends-leader.md)
-- [Leaders that keep restarting postpone repairs (open)](bug-restarting-leaders-postpone-repairs.md)
+- [Leaders that kept restarting postponed repairs](bug-restarting-leaders-postpone-repairs.md)
 - [A repeated request id returned an earlier release's results](bug-resubmission-returns-uncorrected-run.md)
 - [The stored rows of a cancelled run on full disks could not be read](bug-results-hang-after-cancel.md)
+- [`results` needs heap for the rows of a whole tick (open)](bug-results-need-heap-for-a-tick.md)
 - [The results of an old run waited for a recomputation that could not start](bug-results-of-old-run-wait-for-recomputation.md)
 - [The first `results` after an upgrade replaced an old jar's rows](bug-results-replace-rows-of-old-jar-run.md)
+- [Reading the results of an old jar's run withdrew its ticks](bug-results-withdraw-old-jar-run.md)
 - [`verify = "replay"` continued a sampled run](bug-resume-keeps-sampled-verify.md)
 - [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
 - [A paused run lost its priority after a worker's outage](bug-resumed-run-loses-priority.md)
 - [An outdated log grew past the sequence that a worker had seen](bug-rollback-guard-counts-own-proposals.md)
 - [Codes that a spreadsheet had rounded became an integer attribute](bug-rounded-codes-in-people-table.md)
 - [Ids rounded to six digits merged people](bug-rounded-ids-merged.md)
+- [The engine's row buffers kept a whole tick's rows on the heap](bug-row-buffers-keep-a-tick.md)
 - [Output rows below their limit ended the worker or stalled the run](bug-rows-below-limit-end-worker.md)
+- [`rt` of an unfinished run looked final](bug-rt-of-unfinished-run-looks-final.md)
 - [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
 - [`run --output` gave up in an outage after the run](bug-run-output-exits-in-outage.md)
+- [A run's event said that it was pre-empted for itself](bug-run-preempted-for-its-own-id.md)
 - [Samples refused two documented date forms](bug-samples-refuse-documented-dates.md)
 - [A schedule's weekdays had to be lower case](bug-schedule-weekday-letter-case.md)
 - [A second execution blamed the model for a damaged graph copy](bug-second-execution-blames-model-for-graph-copy.md)
 - [Seeded recovered people had no immunity](bug-seed-immunity-without-path.md)
 - [A seed of an exposed person was no case in `rt`](bug-seed-missing-from-rt.md)
 - [A later seed changed earlier ticks](bug-seed-position-changes-earlier-ticks.md)
+- [Send queues kept spilled outboxes on the heap](bug-send-queues-outside-heap-budget.md)
 - [Stopping a worker counted as a crash of the jar](bug-shutdown-counts-as-jar-crash.md)
 - [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
 - [A Slurm job ended if a coordinator failed before `bootstrap`, or if one `status` failed](bug-slurm-job-ends-before-bootstrap.md)
 - [The Slurm job did not start on nodes whose name is a loopback address](bug-slurm-job-fails-on-debian-hosts.md)
+- [SNAP parts that each declare the total were refused](bug-snap-parts-with-total-count-refused.md)
 - [A faulty disk made the leader evict snapshots](bug-snapshots-evicted-beside-faulty-disk.md)
 - [Several snapshots in one update could exceed the size of a command](bug-snapshots-exceed-command-size.md)
 - [The time of SocioPatterns rows was read as an id](bug-sociopatterns-time-as-id.md)
-- [Spill files and checkpoints of one run's rows fill a small disk (open)](bug-spilled-rows-block-their-own-seal.md)
-- [Runs that cannot be recomputed deadlock on the disk space of their spilled rows (open)](bug-spilled-rows-deadlock-runs-on-disk.md)
+- [One burst of spilled bytes limited a run's log for good](bug-spill-reserve-never-falls.md)
+- [Spill files and checkpoints of one run's rows filled a small disk](bug-spilled-rows-block-their-own-seal.md)
+- [Runs that cannot be recomputed deadlocked on the disk space of their spilled rows](bug-spilled-rows-deadlock-runs-on-disk.md)
 - [Split parts with names as ids could not be imported](bug-split-parts-with-names.md)
 - [A delayed deletion removed a graph that was registered later](bug-stale-delete-removes-registered-graph.md)
+- [Default standbys stalled a run that completes without them](bug-standbys-fill-disk-with-spill-files.md)
 - [`cluster start` exited with 0 when its coordinators refused an upgrade](bug-start-hides-refused-upgrade.md)
 - [`cluster start` through another path broke a running cluster](bug-start-through-other-path-breaks-cluster.md)
 - [A state file of another run remained beside new results](bug-state-file-of-other-run-remains.md)
@@ -255,11 +298,15 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A stopped non-voter kept history in the commit log](bug-stopped-non-voter-pauses-run.md)
 - [A run waited without a reason for a primary on a hung disk](bug-stranded-primary.md)
 - [A copy of a part doubled its edges](bug-stray-part-doubles-edges.md)
+- [Stray quotes still joined rows that had spaces](bug-stray-quotes-drop-rows-with-spaces.md)
+- [Two stray quotes dropped the rows between them](bug-stray-quotes-join-rows.md)
 - [A sweep could not resume after a fork's parent was deleted](bug-sweep-blocked-after-parent-deletion.md)
 - [A sweep's charts invented and omitted ticks](bug-sweep-chart-pads-with-zero.md)
+- [`--delete-runs` deleted a graph that a user had stored with `run`](bug-sweep-deletes-graph-of-later-run.md)
 - [`--delete-runs` deleted a user's graph](bug-sweep-deletes-users-graph.md)
 - [A sweep's file override discarded a grid value](bug-sweep-file-discards-grid-key.md)
 - [A sweep forked on the wrong date](bug-sweep-fork-date-uses-base-calendar.md)
+- [A file-system snapshot of a sweep could delete the original's runs](bug-sweep-id-shared-by-snapshot.md)
 - [A scenario replaced the value in a sweep's label](bug-sweep-label-replaced-by-scenario.md)
 - [A merged table had two columns of one name](bug-sweep-merged-table-repeats-column.md)
 - [A sweep on a graph with many labels exhausted a coordinator's heap](bug-sweep-on-many-labels-kills-coordinator.md)
@@ -267,6 +314,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A repeated sweep stopped at a damaged manifest](bug-sweep-stops-at-damaged-manifest.md)
 - [A sweep took a full disk for an outage](bug-sweep-waits-on-full-disk.md)
 - [A table that one fork removed and the next added again had a gap](bug-table-added-again-has-gap.md)
+- [A threshold sweep refused a valid fork](bug-threshold-sweep-refuses-valid-fork.md)
 - [A write that lacked only its last byte could keep a member from starting](bug-torn-checksum-byte-stops-member.md)
 - [Trimming left all copies in one rack](bug-trimming-leaves-one-rack.md)
 - [A truncated part among several SNAP files was accepted](bug-truncated-part-accepted.md)
@@ -279,17 +327,21 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [The dashboard listed other runs, and showed the values of other ticks](bug-u6-wrong-values.md)
 - [A stalled fsync ended a coordinator](bug-u7-stalled-disk-ends-coordinator.md)
 - [An undone drain left runs with one replica](bug-undone-drain-leaves-one-replica.md)
+- [An uneven takeover hung a run that fitted into the survivors' heaps](bug-uneven-takeover-hangs-run-that-fits-heaps.md)
 - [One unreadable file made a disk faulty for good](bug-unreadable-blob-is-a-permanent-fault.md)
 - [One unreadable disk stopped every new run](bug-unreadable-disk-blocks-runs.md)
 - [Intact blob files were deleted because they could not be opened](bug-unreadable-last-copies-deleted.md)
 - [Runs deadlocked on the heap for their unsealed rows](bug-unsealed-rows-deadlock-runs.md)
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
+- [The advice of a refused upgrade failed for a pre-empted jar](bug-upgrade-advice-for-preempted-jar.md)
 - [The upgrade check missed most reasons for which a jar's run cannot continue](bug-upgrade-check-misses-jar-rules.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
 - [An upgrade dropped the rows of a jar's run although one coordinator refused it](bug-upgrade-of-old-jar-run-drops-rows.md)
 - [A JVM that could not start made a valid jar invalid](bug-validator-start-blames-model.md)
+- [A `verification` event was repeated or missing after a failover](bug-verification-event-after-failover.md)
 - [A run with `verify = "all"` that fitted was paused for good](bug-verify-all-standby-placement.md)
 - [`verify` rejects an earlier download of a fork's new weekly table (intended)](bug-verify-fails-earlier-fork-with-added-table.md)
+- [`verify` rejected an earlier state file with a percent sign](bug-verify-fails-old-results-with-percent-ids.md)
 - [`verify` passed a directory that had lost a state file](bug-verify-passes-without-state-file.md)
 - [A wake scale saw the result of an early update](bug-wake-scale-after-early-update.md)
 - [`--weight-scale` was ignored without a weight column](bug-weight-scale-ignored.md)
