@@ -85,7 +85,7 @@ public sealed interface Order extends Message {
             long[] globals,
             List<ShardRelease> shards,
             int relayVersion,
-            List<long[]> setupGlobals)
+            List<GlobalsChange> setupGlobals)
             implements Order {
         public static final int NO_RELAY = -1;
     }

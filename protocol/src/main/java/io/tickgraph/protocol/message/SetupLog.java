@@ -1,18 +1,19 @@
 package io.tickgraph.protocol.message;
 
 import io.tickgraph.engine.ModelException;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 
 /**
- * The setup rounds before one tick of one shard, in a run with a second execution. They are part of the tick's release and
- * log record, so every execution of the tick repeats them. A round is the hash of the shard's term, the number of globals,
- * and the globals.
+ * The setup rounds before one tick of one shard, in a run with a second execution. They are part of the tick's log record, so
+ * every execution of the tick repeats them. A round is the hash of the shard's term, a header, the number of globals and the
+ * entries of a {@link GlobalsChange}. The header is the complement of the number of those words, plus 1 if the round has no hash.
+ * Format version 3 has the hash, the number of globals and all globals instead.
  */
 public final class SetupLog {
-    private static final int HEADER_WORD_COUNT = 2;
+    private static final int HEADER_WORD_COUNT = 3;
 
     private SetupLog() {}
 
@@ -28,23 +29,41 @@ public final class SetupLog {
         }
     }
 
-    /** Returns the log of a shard with {@code terms}, whose indexes refer to {@code globalsByRound}. */
-    public static long[] encodeRounds(List<long[]> globalsByRound, List<Order.RoundTerm> terms) {
-        var log = LongBuffer.allocate(terms.stream()
-                .mapToInt(term -> HEADER_WORD_COUNT + globalsByRound.get(term.roundIndex()).length)
-                .sum());
+    /** Returns the log of a shard with {@code terms}, whose ascending indexes refer to {@code changes}. */
+    public static long[] encodeRounds(List<GlobalsChange> changes, List<Order.RoundTerm> terms) {
+        LongStream.Builder log = LongStream.builder();
+        int roundIndex = 0;
         for (Order.RoundTerm term : terms) {
-            long[] globals = globalsByRound.get(term.roundIndex());
-            log.put(term.hash()).put(globals.length).put(globals);
+            for (; roundIndex <= term.roundIndex(); roundIndex++) {
+                GlobalsChange change = changes.get(roundIndex);
+                boolean hasHash = roundIndex == term.roundIndex();
+                log.add(hasHash ? term.hash() : 0)
+                        .add(~(change.entries().length + (hasHash ? 0L : 1L)))
+                        .add(change.length());
+                Arrays.stream(change.entries()).forEach(log);
+            }
         }
-        return log.array();
+        return log.build().toArray();
     }
 
-    /** Passes each round's globals and the hash of its term to {@code visitor}. */
+    /** Passes the globals and the hash of each round that has one to {@code visitor}. */
     public static void visitRounds(long[] log, ObjLongConsumer<long[]> visitor) {
+        var globals = new long[0];
         for (int offset = 0; offset < log.length; ) {
-            int endOffset = offset + HEADER_WORD_COUNT + (int) log[offset + 1];
-            visitor.accept(Arrays.copyOfRange(log, offset + HEADER_WORD_COUNT, endOffset), log[offset]);
+            long hash = log[offset];
+            int header = (int) log[offset + 1];
+            if (header >= 0) {
+                offset += HEADER_WORD_COUNT - 1 + header;
+                visitor.accept(Arrays.copyOfRange(log, offset - header, offset), hash);
+                continue;
+            }
+            int startOffset = offset + HEADER_WORD_COUNT;
+            int endOffset = startOffset + (~header & ~1);
+            globals = new GlobalsChange((int) log[offset + 2], Arrays.copyOfRange(log, startOffset, endOffset))
+                    .applyChange(globals);
+            if ((~header & 1) == 0) {
+                visitor.accept(globals, hash);
+            }
             offset = endOffset;
         }
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.tick;
 
+import io.tickgraph.protocol.message.GlobalsChange;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import java.util.ArrayList;
@@ -12,7 +13,10 @@ import java.util.TreeMap;
 final class SetupRounds {
     private final TreeMap<Integer, List<Round>> roundsByTick = new TreeMap<>();
 
-    private record Round(long[] shardGlobals, Map<Integer, Long> termHashesByShard) {}
+    /** The globals of the last round that was added. */
+    private long[] lastGlobals = {};
+
+    private record Round(GlobalsChange globals, Map<Integer, Long> termHashesByShard) {}
 
     /** Adds a round that precedes {@code tick}. */
     void addRound(int tick, long[] shardGlobals, List<Report.JobResult> results) {
@@ -20,7 +24,10 @@ final class SetupRounds {
         results.forEach(
                 result -> result.termHashes().forEach(term -> termHashesByShard.put(term.shard(), term.hash())));
         if (!termHashesByShard.isEmpty()) {
-            roundsByTick.computeIfAbsent(tick, _ -> new ArrayList<>()).add(new Round(shardGlobals, termHashesByShard));
+            List<Round> rounds = roundsByTick.computeIfAbsent(tick, _ -> new ArrayList<>());
+            long[] previous = rounds.isEmpty() ? new long[0] : lastGlobals;
+            rounds.add(new Round(GlobalsChange.compareGlobals(previous, shardGlobals), termHashesByShard));
+            lastGlobals = shardGlobals;
         }
     }
 
@@ -28,9 +35,9 @@ final class SetupRounds {
         roundsByTick.headMap(committedTick, true).clear();
     }
 
-    List<long[]> listGlobals(int tick) {
+    List<GlobalsChange> listGlobals(int tick) {
         return roundsByTick.getOrDefault(tick, List.of()).stream()
-                .map(Round::shardGlobals)
+                .map(Round::globals)
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.exchange;
 
+import io.tickgraph.protocol.message.GlobalsChange;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.SetupLog;
 import java.util.BitSet;
@@ -17,7 +18,7 @@ final class ReleasedTick {
     final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
 
     /** The releases of two coordinators may have different setup rounds. */
-    private final Map<Integer, List<long[]>> setupGlobalsByShard = new HashMap<>();
+    private final Map<Integer, List<GlobalsChange>> setupGlobalsByShard = new HashMap<>();
 
     private final BitSet readyShards = new BitSet();
     final BitSet unreportedShards = new BitSet();
@@ -43,7 +44,7 @@ final class ReleasedTick {
         readyShards.set(shard);
     }
 
-    void addManifest(Order.ShardRelease manifest, List<long[]> setupGlobals) {
+    void addManifest(Order.ShardRelease manifest, List<GlobalsChange> setupGlobals) {
         manifests.put(manifest.shard(), manifest);
         setupGlobalsByShard.put(manifest.shard(), setupGlobals);
         unreportedShards.set(manifest.shard());
@@ -51,7 +52,7 @@ final class ReleasedTick {
 
     /** The result may be called in a task. */
     Supplier<long[]> createSetupLogEncoder(int shard) {
-        List<long[]> globalsByRound = Objects.requireNonNull(setupGlobalsByShard.get(shard));
+        List<GlobalsChange> globalsByRound = Objects.requireNonNull(setupGlobalsByShard.get(shard));
         List<Order.RoundTerm> terms =
                 Objects.requireNonNull(manifests.get(shard)).setupTerms();
         return () -> SetupLog.encodeRounds(globalsByRound, terms);

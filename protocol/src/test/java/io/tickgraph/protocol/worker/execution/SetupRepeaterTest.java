@@ -6,6 +6,7 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.message.GlobalsChange;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.SetupLog;
 import java.lang.reflect.Proxy;
@@ -24,7 +25,8 @@ class SetupRepeaterTest {
             }
             return new long[0];
         });
-        long[] setupLog = SetupLog.encodeRounds(List.of(new long[] {1}), List.of(new Order.RoundTerm(0, 7)));
+        long[] setupLog =
+                SetupLog.encodeRounds(List.of(new GlobalsChange(1, new long[0])), List.of(new Order.RoundTerm(0, 7)));
 
         assertThrows(CorruptStateException.class, () -> repeater.repeatRounds(setupLog, executor));
     }
