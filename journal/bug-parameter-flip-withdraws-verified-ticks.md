@@ -10,7 +10,7 @@ and failed twice to reproduce a committed tick. That one worker's report marked 
 
 **Fix.** A built-in model with standbys or `verify = "all"` is loaded again after every discard. A fault in a tick that two machines have executed counts as
 corruption too, and two recomputations that differ from such a tick fail only what needs them. `VerifiedTicks` knows such ticks from `verified_tick`
-and, after a gap, from the `verification` events.
+and, after a gap, from [recorded ranges](bug-fork-of-unverified-parent-withdraws-agreed-ticks.md).
 
 Retrying before any committed tick is marked was rejected: the next replay may start from a later checkpoint, and a wrong tick would be forgotten.
 A jar keeps its rule, since a third result may show that it is irreproducible.

@@ -183,7 +183,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                     parent.progress().history().truncateAfter(tick),
                     archive.findSnapshot(tick).map(Archive.Snapshot::frontier),
                     List.of(),
-                    state.isBeforeVersionFour() ? 0 : Math.min(tick, parent.getVerifiedTick()) + 1);
+                    state.isBeforeVersionFour() ? 0 : Math.min(tick, parent.getVerifiedTick()) + 1,
+                    VerifiedTicks.truncateAfter(parent.progress().verifiedRanges(), tick));
         }
         int replicaCount = WorkerRegistry.computeReplicaCount(state, submit.machineCount());
         var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())

@@ -10,10 +10,19 @@ import java.util.Optional;
  * @param discards the uncommitted tails that were discarded; their count is the run's generation
  * @param verifiedTickCount the number of ticks from tick 0 on that were executed twice, as far as a fork has inherited
  *     them or commits have reported them; see {@link RunRecord#getVerifiedTick}
+ * @param verifiedRanges the ticks that standbys have reproduced, also after a gap; see {@link VerifiedTicks}
  */
 public record Progress(
-        TickHistory history, Optional<Frontier> frontier, List<Discard> discards, int verifiedTickCount) {
+        TickHistory history,
+        Optional<Frontier> frontier,
+        List<Discard> discards,
+        int verifiedTickCount,
+        List<VerifiedTicks.Range> verifiedRanges) {
     static final Progress NONE = new Progress(TickHistory.EMPTY, Optional.empty(), List.of(), 0);
+
+    public Progress(TickHistory history, Optional<Frontier> frontier, List<Discard> discards, int verifiedTickCount) {
+        this(history, frontier, discards, verifiedTickCount, List.of());
+    }
 
     /**
      * Log records of the ended generation are valid only up to {@code committedTick}.
@@ -36,15 +45,15 @@ public record Progress(
     }
 
     Progress withFrontier(Optional<Frontier> newFrontier) {
-        return new Progress(history, newFrontier, discards, verifiedTickCount);
+        return new Progress(history, newFrontier, discards, verifiedTickCount, verifiedRanges);
     }
 
     Progress withHistory(TickHistory newHistory) {
-        return new Progress(newHistory, frontier, discards, verifiedTickCount);
+        return new Progress(newHistory, frontier, discards, verifiedTickCount, verifiedRanges);
     }
 
     Progress withDiscards(List<Discard> newDiscards) {
-        return new Progress(history, frontier, newDiscards, verifiedTickCount);
+        return new Progress(history, frontier, newDiscards, verifiedTickCount, verifiedRanges);
     }
 
     Progress appendCommit(RunChange.Commit commit) {
@@ -53,6 +62,7 @@ public record Progress(
                 history.appendTicks(commit.ticks()),
                 Optional.of(commit.frontier()),
                 discards,
-                verifiedTickCount + (isFullyVerified ? commit.verifiedTickCount() : 0));
+                verifiedTickCount + (isFullyVerified ? commit.verifiedTickCount() : 0),
+                VerifiedTicks.appendCommit(verifiedRanges, commit));
     }
 }

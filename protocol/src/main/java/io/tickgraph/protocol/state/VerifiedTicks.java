@@ -1,20 +1,55 @@
 package io.tickgraph.protocol.state;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /** Tells from a run's record which of its committed ticks two machines have executed. */
 public final class VerifiedTicks {
     /** Begins the detail of a {@code VERIFICATION} event that starts commits without a second execution. */
     public static final String UNVERIFIED_PREFIX = "Ticks are committed after one execution";
 
+    /** Bounds the size of a run's record. The ticks of a dropped range count as executed once. */
+    private static final int MAX_RANGE_COUNT = 64;
+
     private VerifiedTicks() {}
+
+    /** The ticks {@code firstTick..lastTick} inclusive. */
+    public record Range(int firstTick, int lastTick) {}
+
+    /** Returns the ascending {@code ranges} with the verified ticks of {@code commit}, and without the shortest if they are too many. */
+    static List<Range> appendCommit(List<Range> ranges, RunChange.Commit commit) {
+        if (commit.verifiedTickCount() == 0) {
+            return ranges;
+        }
+        int firstTick = commit.ticks().getFirst().tick();
+        int lastTick = firstTick + commit.verifiedTickCount() - 1;
+        var extended = new ArrayList<>(ranges);
+        if (!ranges.isEmpty() && ranges.getLast().lastTick() == firstTick - 1) {
+            firstTick = extended.removeLast().firstTick();
+        } else if (ranges.size() >= MAX_RANGE_COUNT) {
+            extended.remove(
+                    Collections.min(ranges, Comparator.comparingInt(range -> range.lastTick() - range.firstTick())));
+        }
+        extended.add(new Range(firstTick, lastTick));
+        return extended;
+    }
+
+    /** Returns what a fork at {@code tick} inherits of {@code ranges}. */
+    static List<Range> truncateAfter(List<Range> ranges, int tick) {
+        return ranges.stream()
+                .filter(range -> range.firstTick() <= tick)
+                .map(range -> new Range(range.firstTick(), Math.min(tick, range.lastTick())))
+                .toList();
+    }
 
     /** Returns whether the last {@code VERIFICATION} event has started commits without a second execution. */
     public static boolean endsUnverified(List<RunEvent> events) {
-        return findLastEvent(events, Integer.MAX_VALUE)
-                .filter(VerifiedTicks::startsUnverifiedTicks)
-                .isPresent();
+        return events.reversed().stream()
+                .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
+                .limit(1)
+                .anyMatch(event -> event.detail().startsWith(UNVERIFIED_PREFIX));
     }
 
     /**
@@ -26,21 +61,9 @@ public final class VerifiedTicks {
         if (tick > run.getLastTrustedTick() || spec.modelJar().isPresent() || spec.replaysAll()) {
             return false;
         }
-        // The oldest events may have been dropped, so the absence of one proves nothing.
         return spec.verifiesAll()
                 || tick <= run.getVerifiedTick()
-                || findLastEvent(run.activity().events(), tick)
-                        .filter(event -> !startsUnverifiedTicks(event))
-                        .isPresent();
-    }
-
-    private static Optional<RunEvent> findLastEvent(List<RunEvent> events, int lastTick) {
-        return events.reversed().stream()
-                .filter(event -> event.type() == RunEvent.Type.VERIFICATION && event.fromTick() <= lastTick)
-                .findFirst();
-    }
-
-    private static boolean startsUnverifiedTicks(RunEvent event) {
-        return event.detail().startsWith(UNVERIFIED_PREFIX);
+                || run.progress().verifiedRanges().stream()
+                        .anyMatch(range -> range.firstTick() <= tick && tick <= range.lastTick());
     }
 }

@@ -43,22 +43,27 @@ class VerifiedTickTest {
         assertEquals(expectedTick, fixture.getRun(forkId).getVerifiedTick());
     }
 
-    /** Ticks 3 to 5 are committed after one execution. */
+    /** Ticks 3 to 5 are committed after one execution. The fork at tick 7 verifies its tick 8, but not its tick 9. */
     @ParameterizedTest
-    @CsvSource({"2, true", "3, false", "5, false", "6, true", "9, true", "10, false"})
-    void findsTicksOfTwoMachinesAfterAGap(int tick, boolean isExpected) {
+    @CsvSource({
+        "2, true, true",
+        "3, false, false",
+        "5, false, false",
+        "6, true, true",
+        "8, true, true",
+        "9, true, false",
+        "10, false, false"
+    })
+    void findsTicksOfTwoMachinesAfterAGap(int tick, boolean isExpectedInParent, boolean isExpectedInFork) {
         var fixture = new StateFixture();
         long runId = fixture.startNewRun();
-        fixture.updateRun(runId, createCommit(0, 2, 3));
-        fixture.updateRun(runId, createEvent(3, VerifiedTicks.UNVERIFIED_PREFIX), createCommit(3, 5, 0));
-        fixture.updateRun(runId, createEvent(6, "Standbys execute every tick again"), createCommit(6, 9, 4));
+        fixture.updateRun(runId, createCommit(0, 5, 3), createCommit(6, 9, 4), StateFixture.createSnapshot(7));
+        long forkId = fixture.startRun(fixture.submitRun(Optional.of(new Command.ForkPoint(runId, 7))));
+        fixture.updateRun(forkId, createCommit(8, 9, 1));
 
-        assertEquals(isExpected, VerifiedTicks.isIndisputable(fixture.getRun(runId), tick));
-    }
-
-    private static RunChange createEvent(int tick, String detail) {
-        return new RunChange.AddEvents(
-                List.of(new RunEvent(0, RunEvent.Type.VERIFICATION, -1, tick, tick, "", detail)));
+        assertEquals(9, fixture.getRun(forkId).getCommittedTick());
+        assertEquals(isExpectedInParent, VerifiedTicks.isIndisputable(fixture.getRun(runId), tick));
+        assertEquals(isExpectedInFork, VerifiedTicks.isIndisputable(fixture.getRun(forkId), tick));
     }
 
     private static RunChange createCommit(int firstTick, int lastTick, int verifiedTickCount) {
