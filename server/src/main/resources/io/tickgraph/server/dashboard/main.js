@@ -73,6 +73,8 @@ function waitForNextPoll() {
   });
 }
 
+let hasShownCluster = false;
+
 async function pollUntilUnauthorized() {
   getElement("sign-in").hidden = true;
   while (hasToken()) {
@@ -80,6 +82,7 @@ async function pollUntilUnauthorized() {
     try {
       if (!document.hidden) {
         await refreshPage();
+        hasShownCluster = true;
         markCurrent();
       }
     } catch (error) {
@@ -105,7 +108,12 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(getElement("token").value.trim());
   event.target.reset();
-  pollUntilUnauthorized();
+  if (hasShownCluster) {
+    // The token may be that of another cluster, whose runs have the ids of the cached ones.
+    location.reload();
+  } else {
+    pollUntilUnauthorized();
+  }
 });
 getElement("logarithmic").addEventListener("change", () => {
   curves.destroyChart();
