@@ -3,8 +3,10 @@ package io.tickgraph.systemtests;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.cluster.LocalCluster;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.ClusterFile;
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -249,7 +251,15 @@ final class TestCluster {
     }
 
     private void waitForExit(List<String> names) throws Exception {
-        Polling.waitUntil("the exit of " + names, () -> names.stream().noneMatch(this::isRunning));
+        Polling.waitUntil(
+                "the exit of " + names, () -> names.stream().noneMatch(name -> isRunning(name) || isExiting(name)));
+    }
+
+    /** A killed process loses its command line with its first thread, while the others may still complete a write. */
+    private boolean isExiting(String name) {
+        long pid = getProcess(name).pid();
+        String[] threadIds = new File("/proc/" + pid + "/task").list();
+        return !LocalCluster.isRunning(pid) && threadIds != null && threadIds.length > 1;
     }
 
     /** The command line excludes a zombie, and another process that has reused the pid. */
