@@ -15,6 +15,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 
 - Pausing the primary of a dense heavy shard stopped commits for 8 to 29 s despite a standby. Seen on shared cores.
 - New capacity stops the commits of a run without standbys for up to 10 s while they replay. Seen.
+- A slow worker or link with only standbys sets the rate of commits, since only primaries are measured. Seen once, but not in the simulation.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.
 - On one machine with two workers, stopping the one that has all replicas costs a recomputation. Seen.
 - With a heap of 160 MiB, far below the default, a dense run ended a worker. Seen once; the cause is unknown.
@@ -33,6 +34,9 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 
 ## Clients and the importer
 
+- A valid multi-line CSV field whose lines have as many commas as a row is refused, and no option accepts it. Seen.
+- The error for an unquoted `#tag` recommends `--ids text`, which refuses that row too. With text ids, a part whose rows are all commented out is read as edges.
+- In the dashboard, one run whose inputs cannot be read hides the settings of later runs from the filter.
 - `check` compares the names of counters only in the final tick.
 - `run` without `--detach` waits without limit, with a message, while its submission gets 503.
 

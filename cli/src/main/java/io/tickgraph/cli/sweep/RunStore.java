@@ -85,7 +85,7 @@ final class RunStore {
      * A snapshot of the file system has the same inode number, so the directory's last path is recorded too.
      */
     String readSweepId() throws IOException {
-        String inode = Files.getAttribute(directory, "unix:ino").toString();
+        String inode = readInode(directory);
         List<String> lines = readIdLines(directory);
         boolean ownsId = lines.size() > 1 && lines.get(1).equals(inode) && !hasOriginal(lines);
         if (!ownsId && !lines.isEmpty()) {
@@ -104,7 +104,7 @@ final class RunStore {
         return sweepId;
     }
 
-    /** Returns whether the path in {@code idLines} is another directory that still has their id. */
+    /** Returns whether the path in {@code idLines} is another directory that still owns their id. */
     private boolean hasOriginal(List<String> idLines) throws IOException {
         if (idLines.size() < 3) {
             return false;
@@ -115,7 +115,14 @@ final class RunStore {
         } catch (IllegalArgumentException damagedLine) {
             return true; // A new id has no claim to any run.
         }
-        return readIdLines(original).contains(idLines.getFirst()) && !Files.isSameFile(original, directory);
+        List<String> originalLines = readIdLines(original);
+        return originalLines.contains(idLines.getFirst())
+                && originalLines.contains(readInode(original))
+                && !Files.isSameFile(original, directory);
+    }
+
+    private static String readInode(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ino").toString();
     }
 
     private static List<String> readIdLines(Path runsDirectory) throws IOException {

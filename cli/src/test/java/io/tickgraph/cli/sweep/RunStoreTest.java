@@ -41,4 +41,15 @@ class RunStoreTest {
         assertNotEquals(sweepId, new RunStore(clone, "graph").readSweepId());
         assertEquals(sweepId, new RunStore(renamed, "graph").readSweepId());
     }
+
+    @Test
+    void renamedDirectoryKeepsSweepIdIfACopyTakesItsName(@TempDir Path directory) throws IOException {
+        Path study = Files.createDirectory(directory.resolve("study"));
+        String sweepId = new RunStore(study, "graph").readSweepId();
+        Path renamed = Files.move(study, directory.resolve("study-v1"));
+        Files.copy(renamed.resolve(".sweep-id"), Files.createDirectory(study).resolve(".sweep-id"));
+
+        assertEquals(sweepId, new RunStore(renamed, "graph").readSweepId());
+        assertNotEquals(sweepId, new RunStore(study, "graph").readSweepId());
+    }
 }
