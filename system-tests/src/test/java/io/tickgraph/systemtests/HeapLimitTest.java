@@ -1,6 +1,5 @@
 package io.tickgraph.systemtests;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +9,7 @@ import io.tickgraph.server.api.RunStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,17 +119,22 @@ class HeapLimitTest extends SystemTestBase {
         }
     }
 
-    /** Expected to fail: see journal/bug-results-need-heap-for-a-tick.md. The tick's 6.4 million rows take 102 MB when decoded. */
+    /** The tick's 6.4 million rows take 102 MB when decoded. */
     @Test
     void writesResultsWhoseRowsOfOneTickExceedTheClientsHeap() throws Exception {
         TestRun run = submitRun(createRowsWorkload(1000, 0));
         waitForSuccess(run);
-        cli.addJavaOption("-Xmx96m");
+        Path expected = createPath("expected");
+        Path actual = createPath("actual");
+        cli.addJavaOption("-Xmx4g"); // The rows are sorted on the heap.
+        cluster.runCommand("results", run.id(), "--output", expected);
 
-        expectFailure(
-                AssertionError.class,
-                "The heap limit is",
-                () -> cluster.runCommand("results", run.id(), "--output", createPath("results")));
+        cli.addJavaOption("-Xmx96m");
+        cluster.runCommand("results", run.id(), "--output", actual);
+
+        for (String name : List.of("rows.csv", "rows.parquet")) {
+            assertEquals(-1, Files.mismatch(expected.resolve(name), actual.resolve(name)), name);
+        }
     }
 
     /** The only shard has about 58 MB of rows, and an eighth of the heap is 50 MB. */
@@ -155,7 +160,15 @@ class HeapLimitTest extends SystemTestBase {
         assertRunCompletes(submitRun(createAuditWorkload().withOverrides("ticks=3")));
 
         assertEquals(RunState.PAUSED, run.getStatus().state());
-        assertEquals(pauseCount, run.getEvents("pause").size());
+        var pauses = run.getEvents("pause");
+        assertEquals(pauseCount, pauses.size());
+        // A loaded worker may cause an earlier pause, which has no second event if only its reason changes.
+        assertTrue(
+                pauses.stream()
+                                .filter(event -> event.detail().contains("of heap for signals"))
+                                .count()
+                        <= 1,
+                pauses::toString);
     }
 
     private Path writeWideModelSource() throws Exception {

@@ -172,7 +172,7 @@ final class OutputDownload {
         long remainingBytes = batchBytes;
         for (int tick : ticks) {
             if (tick <= lastTick) {
-                tables.appendEncodedTick(tick, schemasByTick.apply(tick), content.readOutputs(tick));
+                tables.appendMappedTick(tick, schemasByTick.apply(tick), content.readOutputs(tick));
                 nextTick = tick + 1;
                 remainingBytes -= tickBytes;
                 addProgress(tickBytes);

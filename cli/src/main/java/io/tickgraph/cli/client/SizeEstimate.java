@@ -11,6 +11,7 @@ import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.protocol.state.Archive;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -100,7 +101,7 @@ public record SizeEstimate(
             if (outputBytes < SAMPLE_BYTES) {
                 firstTick = tick;
                 outputBytes += content.readOutputs(tick).stream()
-                        .mapToLong(output -> output.length)
+                        .mapToLong(MemorySegment::byteSize)
                         .sum();
             }
         }
@@ -113,7 +114,7 @@ public record SizeEstimate(
             for (int tick : content.listTicks().tailSet(firstTick)) {
                 ResultSchema schema = Objects.requireNonNull(schemasByFirstTick.floorEntry(tick))
                         .getValue();
-                tables.appendEncodedTick(tick, schema, content.readOutputs(tick));
+                tables.appendMappedTick(tick, schema, content.readOutputs(tick));
             }
             tables.commitFiles(lastTick);
         }

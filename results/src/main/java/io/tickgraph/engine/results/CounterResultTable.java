@@ -88,9 +88,14 @@ final class CounterResultTable implements ResultTable {
     }
 
     @Override
-    public void appendTick(int tick, RowList deltas, RowSink sink) throws IOException {
+    public void appendTick(int tick, RowSpool deltas, RowSink sink) throws IOException {
         writePeriodsBefore(tick, sink);
         var newKeys = new ArrayList<long[]>();
+        deltas.forEachBatch(batch -> addDeltas(batch, newKeys));
+        addGroups(newKeys);
+    }
+
+    private void addDeltas(RowList deltas, List<long[]> newKeys) {
         long[] key = new long[keyLength];
         for (int index = 0; index < deltas.getRowCount(); index++) {
             for (int column = 0; column < keyLength; column++) {
@@ -107,7 +112,6 @@ final class CounterResultTable implements ResultTable {
                 row[1 + column] += deltas.getValue(index, column);
             }
         }
-        addGroups(newKeys);
     }
 
     @Override

@@ -85,12 +85,12 @@ public final class OutputParts implements AutoCloseable {
     }
 
     /**
-     * Returns the outputs of {@code tick} in the order of the shards, in which ids often ascend already.
+     * Returns the outputs of {@code tick} in the order of the shards, in which ids often ascend already. They are valid until {@link #close}.
      *
      * @throws IOException if two records may hold the same rows
      */
-    public List<byte[]> readOutputs(int tick) throws IOException {
-        var outputs = new ArrayList<byte[]>();
+    public List<MemorySegment> readOutputs(int tick) throws IOException {
+        var outputs = new ArrayList<MemorySegment>();
         OutputRecord previous = null;
         for (OutputRecord record : recordsByTick.getOrDefault(tick, List.of()).stream()
                 .sorted(Comparator.comparingInt(OutputRecord::shard).thenComparing(OutputRecord::tableName))
@@ -100,7 +100,7 @@ public final class OutputParts implements AutoCloseable {
                     && (previous.tableName().isEmpty() || previous.tableName().equals(record.tableName()))) {
                 throw new IOException(describeRecord(record.shard(), tick) + " occurs twice");
             }
-            outputs.add(record.output().toArray(ValueLayout.JAVA_BYTE));
+            outputs.add(record.output());
             previous = record;
         }
         return outputs;

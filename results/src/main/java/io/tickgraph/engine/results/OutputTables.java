@@ -8,6 +8,9 @@ import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IORunnable;
 
 /**
  * Writes a model's output tables as a stream. Several ticks are decoded and sorted in parallel, and then appended in
@@ -39,14 +44,16 @@ public final class OutputTables implements AutoCloseable {
 
     private static final int MIN_PARALLEL_ROW_COUNT = 1 << 13;
 
+    private final Path outputDirectory;
     private final ResultSelection selection;
     private final IdDictionary ids;
     private final List<OpenTable> tables = new ArrayList<>();
     private final Deque<PendingTick> pendingTicks = new ArrayDeque<>();
+    private long maxTickHeapBytes = Runtime.getRuntime().maxMemory() / 8;
     private long pendingBytes;
     private int lastAppendedTick = -1;
 
-    private record PendingTick(int tick, long encodedBytes, CompletableFuture<Map<String, RowList>> rowsByName) {}
+    private record PendingTick(int tick, long encodedBytes, TickRows rows, CompletableFuture<Void> sort) {}
 
     /** @param schemasByFirstTick the schemas of a fork's ancestors, then the run's own */
     public OutputTables(
@@ -56,6 +63,7 @@ public final class OutputTables implements AutoCloseable {
             IdDictionary ids,
             long vertexCount)
             throws IOException {
+        this.outputDirectory = outputDirectory;
         this.selection = selection;
         this.ids = ids;
         List<ResultSchema> lineage = List.copyOf(schemasByFirstTick.values());
@@ -122,29 +130,37 @@ public final class OutputTables implements AutoCloseable {
      * must ascend. Those without output may be skipped.
      */
     public void appendTick(int tick, Consumer<OutputSink> source) throws IOException {
-        var rows = new TickRows(listRequiredTables(tick, tick));
-        source.accept(rows);
+        TickRows rows = createTickRows(tick);
+        try {
+            source.accept(rows);
+        } catch (UncheckedIOException exception) {
+            rows.close();
+            throw exception.getCause();
+        }
         // The size is unknown, so the tick is sorted only while the caller computes the next one.
-        addPendingTick(new PendingTick(tick, MAX_PENDING_BYTES, ResultTasks.startTask(() -> rows.sortRows(ids))));
+        addPendingTick(new PendingTick(tick, MAX_PENDING_BYTES, rows, startSort(rows, () -> {})));
     }
 
     /** Like {@link #appendTick}, for the encoded {@code outputs} of the shards that a model with {@code schema} executed. */
     public void appendEncodedTick(int tick, ResultSchema schema, List<byte[]> outputs) throws IOException {
-        long encodedBytes = outputs.stream().mapToLong(output -> output.length).sum();
-        if (encodedBytes == 0) {
-            return;
-        }
-        Set<String> requiredNames = listRequiredTables(tick, tick);
-        addPendingTick(new PendingTick(tick, encodedBytes, ResultTasks.startTask(() -> {
-            var rows = new TickRows(requiredNames); // If they exhaust the heap, the failure releases them.
-            try {
-                outputs.forEach(output -> OutputDecoder.decodeOutput(schema, tick, output, rows));
-            } catch (IllegalArgumentException exception) {
-                throw new IOException(
-                        "The output of tick=" + tick + " is malformed: " + exception.getMessage(), exception);
-            }
-            return rows.sortRows(ids);
-        })));
+        appendOutputs(
+                tick,
+                schema,
+                outputs.stream().mapToLong(output -> output.length).sum(),
+                outputs.stream());
+    }
+
+    /** Like {@link #appendEncodedTick}. {@code outputs} are not read after this method has returned normally. */
+    public void appendMappedTick(int tick, ResultSchema schema, List<MemorySegment> outputs) throws IOException {
+        long encodedBytes = outputs.stream().mapToLong(MemorySegment::byteSize).sum();
+        Stream<byte[]> copies = outputs.stream().map(output -> output.toArray(ValueLayout.JAVA_BYTE));
+        // addPendingTick waits for a tick above the limit, so its outputs can be copied one at a time.
+        appendOutputs(tick, schema, encodedBytes, encodedBytes > MAX_PENDING_BYTES ? copies : copies.toList().stream());
+    }
+
+    /** Sets the heap for the rows of one tick, beyond which they are sorted in a temporary file. */
+    void setMaxTickHeapBytes(long byteCount) {
+        maxTickHeapBytes = byteCount;
     }
 
     /** Completes the files of a run whose output ends in {@code lastTick}, and returns them by name. Call it once. */
@@ -179,9 +195,13 @@ public final class OutputTables implements AutoCloseable {
     /** Afterwards no task reads the id dictionary. */
     @Override
     public void close() throws IOException {
-        pendingTicks.forEach(pending -> ResultTasks.awaitEnd(pending.rowsByName()));
+        pendingTicks.forEach(pending -> ResultTasks.awaitEnd(pending.sort()));
         tables.forEach(open -> ResultTasks.awaitEnd(open.lastAppend));
-        IOConsumer.forAll(open -> open.writer.close(), tables);
+        try {
+            IOConsumer.forAll(open -> open.writer.close(), tables);
+        } finally {
+            IOConsumer.forAll(pending -> pending.rows().close(), pendingTicks);
+        }
     }
 
     private static boolean hasCounterTable(
@@ -201,6 +221,34 @@ public final class OutputTables implements AutoCloseable {
                 : Optional.empty();
     }
 
+    private TickRows createTickRows(int tick) {
+        return new TickRows(listRequiredTables(tick, tick), ids, outputDirectory, maxTickHeapBytes);
+    }
+
+    private void appendOutputs(int tick, ResultSchema schema, long encodedBytes, Stream<byte[]> outputs)
+            throws IOException {
+        if (encodedBytes == 0) {
+            return;
+        }
+        TickRows rows = createTickRows(tick);
+        addPendingTick(new PendingTick(tick, encodedBytes, rows, startSort(rows, () -> {
+            try {
+                outputs.forEachOrdered(output -> OutputDecoder.decodeOutput(schema, tick, output, rows));
+            } catch (IllegalArgumentException exception) {
+                throw new IOException(
+                        "The output of tick=" + tick + " is malformed: " + exception.getMessage(), exception);
+            }
+        })));
+    }
+
+    private static CompletableFuture<Void> startSort(TickRows rows, IORunnable decodeRows) {
+        return ResultTasks.startTask(() -> {
+            decodeRows.run();
+            rows.sortRows();
+            return null;
+        });
+    }
+
     private void addPendingTick(PendingTick added) throws IOException {
         pendingTicks.add(added);
         pendingBytes += added.encodedBytes();
@@ -211,25 +259,26 @@ public final class OutputTables implements AutoCloseable {
         while (!pendingTicks.isEmpty()
                 && (pendingBytes > MAX_PENDING_BYTES
                         || pendingTicks.size() > ResultTasks.THREAD_COUNT
-                        || pendingTicks.element().rowsByName().isDone())) {
+                        || pendingTicks.element().sort().isDone())) {
             writeOldestTick();
         }
     }
 
     private void writeOldestTick() throws IOException {
-        Map<String, RowList> rowsByName =
-                ResultTasks.awaitResult(pendingTicks.element().rowsByName());
+        ResultTasks.awaitResult(pendingTicks.element().sort());
         PendingTick oldest = pendingTicks.remove();
         pendingBytes -= oldest.encodedBytes();
-        for (OpenTable open : tables) {
-            RowList rows = rowsByName.get(open.table.getSourceName());
-            if (rows != null && open.table.dependsOnTicks(selection, oldest.tick(), oldest.tick())) {
-                open.startTick(oldest.tick(), rows);
+        try (TickRows tickRows = oldest.rows()) {
+            for (OpenTable open : tables) {
+                RowSpool rows = tickRows.findRows(open.table.getSourceName());
+                if (rows != null && open.table.dependsOnTicks(selection, oldest.tick(), oldest.tick())) {
+                    open.startTick(oldest.tick(), rows);
+                }
             }
-        }
-        if (oldest.encodedBytes() >= MAX_PENDING_BYTES) {
-            // The heap may not hold the rows of a second tick.
-            IOConsumer.forEach(tables, open -> ResultTasks.awaitResult(open.lastAppend));
+            if (oldest.encodedBytes() >= MAX_PENDING_BYTES || tickRows.isSpilled()) {
+                // The heap may not hold the rows of a second tick, and closing deletes the spilled ones.
+                IOConsumer.forEach(tables, open -> ResultTasks.awaitResult(open.lastAppend));
+            }
         }
     }
 
@@ -251,7 +300,7 @@ public final class OutputTables implements AutoCloseable {
         }
 
         /** A large tick is appended on another thread, so that the tables advance in parallel. */
-        void startTick(int tick, RowList rows) throws IOException {
+        void startTick(int tick, RowSpool rows) throws IOException {
             ResultTasks.awaitResult(lastAppend);
             if (rows.getRowCount() < MIN_PARALLEL_ROW_COUNT) {
                 table.appendTick(tick, rows, this);

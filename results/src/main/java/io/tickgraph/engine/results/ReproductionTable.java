@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
@@ -116,20 +117,24 @@ final class ReproductionTable implements ResultTable {
     }
 
     @Override
-    public void appendTick(int tick, RowList rows, RowSink sink) {
-        for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
-            countSecondaryCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
-        }
+    public void appendTick(int tick, RowSpool spool, RowSink sink) throws IOException {
+        spool.forEachBatch(rows -> {
+            for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
+                countSecondaryCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
+            }
+        });
         long[][] caseStartBits = Objects.requireNonNull(
-                caseStartBitsByDefinition.get(Objects.requireNonNullElse(rows.getCases(), ownCases)));
-        long caseCount = 0;
-        for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
-            caseCount +=
-                    recordCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength(), caseStartBits);
-        }
-        if (caseCount > 0) {
+                caseStartBitsByDefinition.get(Objects.requireNonNullElse(spool.getCases(), ownCases)));
+        var caseCount = new LongAdder();
+        spool.forEachBatch(rows -> {
+            for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
+                caseCount.add(recordCases(
+                        rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength(), caseStartBits));
+            }
+        });
+        if (caseCount.sum() > 0) {
             ticks.add(tick);
-            caseCounts.add(caseCount);
+            caseCounts.add(caseCount.sum());
             secondaryCaseCounts.add(0);
         }
     }

@@ -32,7 +32,7 @@ interface ResultTable {
     }
 
     /** Ticks ascend. Those without output may be skipped. */
-    void appendTick(int tick, RowList rows, RowSink sink) throws IOException;
+    void appendTick(int tick, RowSpool rows, RowSink sink) throws IOException;
 
     /** Passes the remaining rows of a run that ends in {@code lastTick} to {@code sink}. */
     void finishTable(int lastTick, RowSink sink) throws IOException;

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.graph.IdDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -8,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Rows of a fixed number of 64-bit values. They lie in chunks of whole rows, so growing copies none. */
 final class RowList {
@@ -18,20 +16,9 @@ final class RowList {
     private final List<long[]> chunks = new ArrayList<>();
     private long[] lastChunk = LongArrays.EMPTY_ARRAY;
     private int lastChunkLength;
-    private @Nullable CaseDefinition cases;
 
     RowList(int rowLength) {
         this.rowLength = rowLength;
-    }
-
-    /** Returns the definition under which a transition list's rows were emitted; null for other rows. */
-    @Nullable
-    CaseDefinition getCases() {
-        return cases;
-    }
-
-    void setCases(@Nullable CaseDefinition cases) {
-        this.cases = cases;
     }
 
     int getRowLength() {

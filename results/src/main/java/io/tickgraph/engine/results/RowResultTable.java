@@ -44,13 +44,13 @@ record RowResultTable(RowTable table, IdDictionary ids) implements ResultTable {
     }
 
     @Override
-    public void appendTick(int tick, RowList rows, RowSink sink) throws IOException {
-        sink.acceptRows(
+    public void appendTick(int tick, RowSpool spool, RowSink sink) throws IOException {
+        spool.forEachBatch(rows -> sink.acceptRows(
                 tick,
                 table.cases() == null
                         ? rows
                         : rows.replaceValue(ReproductionTable.INFECTOR_COLUMN, CaseDefinition.SEED_INFECTOR_ID, -1),
-                hasIdColumn() ? 0 : 1);
+                hasIdColumn() ? 0 : 1));
     }
 
     @Override

@@ -30,8 +30,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardedResultFilesTest {
     private static final int SHARD_COUNT = 7;
@@ -53,8 +54,10 @@ class ShardedResultFilesTest {
     @TempDir
     Path directory;
 
-    @Test
-    void filesFromShardsEqualThoseOfTheReference() throws IOException {
+    /** The lower limit spills about every 15 rows, in both tables. */
+    @ParameterizedTest
+    @ValueSource(longs = {1000, Long.MAX_VALUE})
+    void filesFromShardsEqualThoseOfTheReference(long maxTickHeapBytes) throws IOException {
         new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 10_000, SHARD_COUNT, 1))
                 .writeGraph(directory.resolve("graph"));
         Path expected = directory.resolve("expected");
@@ -87,8 +90,9 @@ class ShardedResultFilesTest {
         try (var tables = new OutputTables(
                         actual, new TreeMap<>(Map.of(0, model)), selection, IdDictionary.EMPTY, 10_000);
                 var content = new OutputParts(files)) {
+            tables.setMaxTickHeapBytes(maxTickHeapBytes);
             for (int tick : content.listTicks()) {
-                tables.appendEncodedTick(tick, model, content.readOutputs(tick));
+                tables.appendMappedTick(tick, model, content.readOutputs(tick));
             }
             tables.commitFiles(LAST_TICK);
         }
