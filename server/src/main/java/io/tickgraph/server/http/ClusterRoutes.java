@@ -17,6 +17,7 @@ import io.tickgraph.protocol.state.WorkerRecord;
 import io.tickgraph.protocol.state.WorkerRegistry;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.Readiness;
+import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,12 +55,28 @@ final class ClusterRoutes {
         report.addProcessMetrics();
         try {
             ClusterState state = cluster.readState();
-            report.addClusterMetrics(state, describeCluster(state), runs.listStatuses(state, RunViews::describeRun));
+            report.addClusterMetrics(state, describeCluster(state));
+            addStatusMetrics(report, state);
             report.addQuorumMetric(true);
         } catch (ServiceUnavailableResponse noQuorum) {
             report.addQuorumMetric(false);
         }
         report.writeTo(context.contentType(MetricsReport.CONTENT_TYPE).outputStream());
+    }
+
+    /** An unreadable page of finished runs would make the counts by state wrong, so they are omitted. */
+    private void addStatusMetrics(MetricsReport report, ClusterState state) {
+        List<RunStatus> statuses;
+        try {
+            statuses = runs.listStatuses(state, RunViews::describeRun);
+            report.addRunCounts(statuses);
+        } catch (ServiceUnavailableResponse unreadablePage) {
+            statuses = state.runs().stream()
+                    .filter(run -> !run.isInternal())
+                    .map(RunViews::describeRun)
+                    .toList();
+        }
+        report.addSuspectTicks(statuses);
     }
 
     private void describeDrain(Context context) {

@@ -56,7 +56,7 @@ final class MetricsReport {
         process.addCounter("coordinator_cpu_seconds", "CPU time of this coordinator", _ -> cpuTime.toNanos() / 1e9);
     }
 
-    void addClusterMetrics(ClusterState state, ClusterStatus status, List<RunStatus> allRuns) {
+    void addClusterMetrics(ClusterState state, ClusterStatus status) {
         var cluster = new Series<>(List.of(status), _ -> Labels.EMPTY);
         cluster.addGauge(
                 "coordinators", "Live coordinators", _ -> status.coordinators().size());
@@ -67,7 +67,21 @@ final class MetricsReport {
                 _ -> status.unreachableWorkers().size());
         cluster.addCounter("commit_log_commands", "Commands applied", _ -> (double) state.sequence());
         addWorkerMetrics(status.workers());
-        addRunMetrics(state, allRuns);
+        addRunMetrics(state);
+    }
+
+    void addRunCounts(List<RunStatus> allRuns) {
+        new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()))
+                .addGauge("runs", "Runs in each state", state -> (double)
+                        allRuns.stream().filter(run -> run.state() == state).count());
+    }
+
+    void addSuspectTicks(List<RunStatus> runs) {
+        new Series<>(runs.stream().filter(RunStatus::hasSuspectTicks).toList(), run -> createRunLabels(run.runId()))
+                .addGauge(
+                        "run_first_suspect_tick",
+                        "First committed tick that may be wrong",
+                        RunStatus::firstSuspectTick);
     }
 
     void writeTo(OutputStream output) throws IOException {
@@ -88,15 +102,7 @@ final class MetricsReport {
                 (double) worker.capacity().checkpointBytesWritten());
     }
 
-    private void addRunMetrics(ClusterState cluster, List<RunStatus> allRuns) {
-        new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()))
-                .addGauge("runs", "Runs in each state", state -> (double)
-                        allRuns.stream().filter(run -> run.state() == state).count());
-        new Series<>(allRuns.stream().filter(RunStatus::hasSuspectTicks).toList(), run -> createRunLabels(run.runId()))
-                .addGauge(
-                        "run_first_suspect_tick",
-                        "First committed tick that may be wrong",
-                        RunStatus::firstSuspectTick);
+    private void addRunMetrics(ClusterState cluster) {
         var runs = new Series<>(
                 cluster.runs().stream()
                         .filter(run ->

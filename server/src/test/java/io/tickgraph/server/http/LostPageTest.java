@@ -1,6 +1,7 @@
 package io.tickgraph.server.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.storage.BlobRef;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +54,11 @@ class LostPageTest {
             api.assertStatus(200, "POST", RUNS, createRequest(graphId, "second"));
             JsonNode error = api.assertStatus(503, "POST", RUNS, createRequest(graphId, "first"));
             assertTrue(error.toString().contains("delete its runs: [" + runId + "]"), error::toString);
+
+            String metrics =
+                    api.sendRequest("GET", "/metrics", BodyPublishers.noBody()).body();
+            assertTrue(metrics.contains("tickgraph_quorum 1.0") && metrics.contains("tickgraph_workers 1.0"), metrics);
+            assertFalse(metrics.contains("tickgraph_runs{"), metrics);
 
             api.assertStatus(204, "DELETE", RUNS + "/" + runId);
             assertEquals(1, api.assertStatus(200, "GET", RUNS).size());
