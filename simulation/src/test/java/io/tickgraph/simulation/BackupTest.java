@@ -63,11 +63,6 @@ class BackupTest {
 
             expectFailure(AssertionError.class, "No commit", () -> assertTrue(hasCommit, "No commit for 120 s"));
             run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
-            // A repair of the lost output parts has the rows of only some ticks, and is deleted after its end.
-            run.runUntil(
-                    "the end of the run and of its repairs",
-                    () -> run.getRun(1).lifecycle().isRetired()
-                            && run.cluster.commitLog.getState().runs().size() == 1);
             run.finishRuns();
         }
     }

@@ -115,9 +115,14 @@ final class ScriptedRun implements AutoCloseable {
     void finishRuns() {
         runUntil(
                 "the end of all runs",
-                () -> cluster.commitLog.getState().runs().stream()
-                        .allMatch(run -> run.lifecycle().isRetired()));
+                () -> cluster.commitLog.getState().runs().stream().allMatch(ScriptedRun::hasEnded));
         client.checkOutputs();
+    }
+
+    /** A successful recomputation remains until its ticks are compared, and only then does its target get its result. */
+    private static boolean hasEnded(RunRecord run) {
+        return run.lifecycle().isRetired()
+                && (!run.isInternal() || run.lifecycle().hasFailure());
     }
 
     void runUntil(String description, BooleanSupplier condition) {
