@@ -30,6 +30,13 @@ class PinnedHeapTest {
     void refusesFirstExecutorOfRunThatCanNeverFit() {
         assertThrows(
                 OutOfMemoryError.class, () -> heap.createReservation(2).addBytes(createRequest(1, LIMIT_BYTES + 1)));
+
+        // The planner tells this run from one that must only wait by idleCount, which other runs do not change.
+        heap.createReservation(1).addBytes(createRequest(1, LIMIT_BYTES));
+        heap.createReservation(3).addBytes(createRequest(LIMIT_BYTES - 1, 1));
+        assertEquals(
+                LIMIT_BYTES,
+                heap.computeLimits(2, new PinnedHeap.ExecutorSize(1, 0)).idleCount());
     }
 
     @Test

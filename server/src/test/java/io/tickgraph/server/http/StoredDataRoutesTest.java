@@ -125,6 +125,30 @@ class StoredDataRoutesTest {
         api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
     }
 
+    /** The drain keeps the repair from starting. */
+    @Test
+    void withholdsOutputsOfAFailedRunUntilItsGapIsRepaired() throws Exception {
+        long runId = startPausedRun(9);
+        RunRecord run = api.getCommitLog().getLocalState().findRun(runId).orElseThrow();
+        var blobs = RunSpecs.createGraphRecord(generateGraph(5)).shards();
+        List<RunChange> changes = List.of(
+                new RunChange.SealOutputs(0, 1, List.of()),
+                new RunChange.SealOutputs(2, 3, blobs),
+                new RunChange.Fail("failed"));
+        applyCommand(new Command.Batch(List.of(
+                new Command.UpdateRun(runId, run.ownership().epoch(), Long.MAX_VALUE, changes),
+                new Command.SetDrained("worker", true))));
+        try {
+            JsonNode outputs = api.assertStatus(200, "GET", "/api/v1/runs/" + runId + "/outputs");
+            assertFalse(outputs.path("ready").asBoolean(), outputs::toString);
+            assertTrue(
+                    outputs.path("reason").asText().contains("do not cover each of the ticks 0.."), outputs::toString);
+            api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
+        } finally {
+            applyCommand(new Command.SetDrained("worker", false));
+        }
+    }
+
     @Test
     void drainAwaitsUnreachableWorkerThatMayHaveTheOnlyReplica() throws Exception {
         long runId = startPausedRun(6);
