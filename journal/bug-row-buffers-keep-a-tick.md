@@ -6,7 +6,7 @@
 
 **Cause.** `RowBuffer` kept its array for the next tick, at 8 bytes per value, after the rows had been encoded.
 
-**Fix.** Between ticks, an array above 32 KiB is only softly referenced. Only the shards that are executing, and early updates, need their rows on the heap.
+**Fix.** Between ticks, an array above 32 KiB is only softly referenced. Only the shards that are executing, and [some early updates](bug-early-updates-keep-a-tick.md), need their rows on the heap.
 
 **Test.** `HeapLimitTest.survivesRunWhoseRowsOfOneTickExceedTheHeap`, whose run must now complete.
 

@@ -76,6 +76,22 @@ public final class OutputCollector implements CheckedState {
         suspended = false;
     }
 
+    /** Returns the heap of the row buffers beyond what they retain between ticks anyway. */
+    public long sumExtraRowBytes() {
+        long sum = 0;
+        for (RowBuffer rows : rowBuffers) {
+            sum += rows.getExtraBytes();
+        }
+        return sum;
+    }
+
+    /** Discards the rows of a tick that is not suspended, and frees their heap. */
+    public void releaseRows() {
+        for (RowBuffer rows : rowBuffers) {
+            rows.releaseRows();
+        }
+    }
+
     public long[] getContributions() {
         return contributions;
     }

@@ -144,6 +144,16 @@ final class RowBuffer {
             previousId = gatherRows(offsets, rowCount, previousId, chunk);
             output.writeSignedValues(chunk, rowCount * rowLength);
         }
+        releaseRows();
+    }
+
+    /** Returns the heap that {@link #releaseRows} would make collectable. */
+    long getExtraBytes() {
+        return words.length > RETAINED_WORD_COUNT ? (long) words.length * Long.BYTES : 0;
+    }
+
+    /** Like {@link #clear}, but the collector may free a large array. */
+    void releaseRows() {
         if (words.length > RETAINED_WORD_COUNT) {
             spareWords = words.length > RETAINED_WORD_COUNT + 4L * wordCount ? null : new SoftReference<>(words);
             words = LongArrays.EMPTY_ARRAY;

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Early updates</b> are those that timers and {@code stayActive} request, executed before the tick's inbox and
  * globals are known. They form one transaction. It is rolled back if an update fails, sends along one edge or reads a
- * signal, counter or aggregate, if a trigger differs from its prediction, or if the previous tick's state is needed.
+ * signal, counter or aggregate, if their rows take too much heap, if a trigger differs from its prediction, or if the
+ * previous tick's state is needed.
  */
 final class VertexUpdater {
     /** The regions whose active vertices are listed at once. */
@@ -39,6 +40,9 @@ final class VertexUpdater {
 
     /** After each consecutive abort, early updates are skipped for twice as many ticks, up to this number. */
     private static final int MAX_BACKOFF_TICKS = 255;
+
+    /** For all shards of a run, since each keeps the rows of its early updates until the tick is released. */
+    private static final long MAX_EARLY_ROW_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private static final int MIN_UNDO_CAPACITY = 4096;
     private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
@@ -115,12 +119,13 @@ final class VertexUpdater {
         beginEffects(predictedView);
         cursor.setPhase(ShardVertex.Phase.EARLY);
         schedule.addDueVertices(tick, earlyVertices);
-        if (attemptEarlyUpdates(tick)) {
+        if (attemptEarlyUpdates(tick) && output.sumExtraRowBytes() <= MAX_EARLY_ROW_BYTES / graph.getShardCount()) {
             signals.prepareCalls();
             output.suspendTick();
             backoffTicks = 0;
         } else {
             rollBackEarlyUpdates();
+            output.releaseRows();
             backoffTicks = Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks + 1);
         }
         nextAttemptTick = tick + 1L + backoffTicks;

@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.GroupColumn;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.RowTable;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.Trigger;
@@ -79,6 +81,31 @@ final class EarlyUpdateTest {
                 assertEquals(Math.min(3, tick + 1), run.executeNextTick().counters()[0]);
             }
             assertEquals(List.of(0, 1, 2, 3, 3, 4, 5), updatedTicks);
+        }
+    }
+
+    /** After the rollback in tick 1, the shard skips the early update of tick 2. */
+    @Test
+    void keepsNoRowsBeyondTheShardsPartOfTheHeap() throws IOException {
+        int shardCount = 256;
+        long rowCount = Runtime.getRuntime().maxMemory() / 16 / shardCount / (2 * Long.BYTES) + 4096;
+        var updatedTicks = new ArrayList<Integer>();
+        try (TestGraph graph = TestGraph.createStar(directory, shardCount, shardCount);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    RowTable table = builder.addRowTable("rows", "id", List.of(Column.ofInteger("value")));
+                    return vertex -> {
+                        if (vertex.getId() == 0) {
+                            updatedTicks.add(vertex.getTick());
+                            vertex.stayActive();
+                            for (long row = 0; row < rowCount; row++) {
+                                vertex.emitRow(table, row);
+                            }
+                        }
+                    };
+                }))) {
+            Object[] expected = run.executeNextTick().outputs().toArray();
+            assertArrayEquals(expected, run.executeNextTick().outputs().toArray());
+            assertEquals(List.of(0, 1, 1), updatedTicks);
         }
     }
 
