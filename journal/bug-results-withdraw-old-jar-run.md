@@ -13,5 +13,5 @@ history. The recomputation fails instead, and the stored rows are served. A down
 
 **Test.** `JarRecomputationTest.marksNoTickOfAnEarlierReleaseOrInARepairOfASampledJar` and `OutputDownloadTest`.
 
-**Cost.** An irreproducible jar of an earlier release fails each export, but gets no `first_suspect_tick`. An export or a fork still marks a sampled jar of this release, as does
-a repair that must first recompute the lost snapshot at a fork's tick.
+**Cost.** An irreproducible jar of an earlier release fails each export, but gets no `first_suspect_tick`. An export or a fork still marks a sampled jar of this release. A repair
+that first recomputes a snapshot [no longer does](bug-repair-snapshot-marks-sampled-jar.md).

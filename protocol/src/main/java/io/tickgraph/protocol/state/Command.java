@@ -95,7 +95,12 @@ public sealed interface Command {
                     .toList();
             return new Recompute(
                     new Submission.Recomputation(
-                            target.id(), purpose.goal(), purpose.firstOutputTick(), purpose.isRetry(), missingTicks),
+                            target.id(),
+                            purpose.goal(),
+                            purpose.firstOutputTick(),
+                            purpose.isRetry(),
+                            missingTicks,
+                            purpose.precedesRepair()),
                     tick);
         }
     }

@@ -40,9 +40,11 @@ final class Recomputations {
                 available.findLatestSnapshot(forkTick, (isForSnapshot ? tick : purpose.firstOutputTick()) - 1);
         if (base.isEmpty() && forkTick >= 0) {
             Submission.Goal goal = isForSnapshot ? purpose.goal() : Submission.Goal.SNAPSHOT;
+            boolean precedesRepair = purpose.servesRepair() && !state.isBeforeVersionFour();
             return startRecomputation(
                     state,
-                    new Submission.Recomputation(target.id(), goal, 0, false, purpose.missingSnapshotTicks()),
+                    new Submission.Recomputation(
+                            target.id(), goal, 0, false, purpose.missingSnapshotTicks(), precedesRepair),
                     forkTick);
         }
         var progress = new Progress(
@@ -224,8 +226,7 @@ final class Recomputations {
     private static boolean isRepairOfSampledJar(ClusterState state, RunRecord run, RunRecord target) {
         RunSpec spec = target.getSpec().getSpecAt(run.getSpec().finalTick());
         return !state.isBeforeVersionFour()
-                && (run.submission().hasGoal(Submission.Goal.OUTPUTS)
-                        || run.submission().hasGoal(Submission.Goal.HISTORY))
+                && run.submission().recomputation().orElseThrow().servesRepair()
                 && spec.modelJar().isPresent()
                 && !spec.executesTwice();
     }

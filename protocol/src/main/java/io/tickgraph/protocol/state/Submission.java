@@ -36,15 +36,25 @@ public record Submission(
      *     first tick of the blob
      * @param isRetry whether an earlier attempt failed
      * @param missingSnapshotTicks the target's snapshots that count as absent, because a blob had no live holder
+     * @param precedesRepair for {@code SNAPSHOT}, whether a recomputation of outputs or history needs it at a fork's tick
      */
     public record Recomputation(
-            long targetRunId, Goal goal, int firstOutputTick, boolean isRetry, List<Integer> missingSnapshotTicks) {
+            long targetRunId,
+            Goal goal,
+            int firstOutputTick,
+            boolean isRetry,
+            List<Integer> missingSnapshotTicks,
+            boolean precedesRepair) {
         public Recomputation(long targetRunId, Goal goal, int firstOutputTick) {
-            this(targetRunId, goal, firstOutputTick, false, List.of());
+            this(targetRunId, goal, firstOutputTick, false, List.of(), false);
         }
 
         Recomputation createRetry() {
-            return new Recomputation(targetRunId, goal, firstOutputTick, true, missingSnapshotTicks);
+            return new Recomputation(targetRunId, goal, firstOutputTick, true, missingSnapshotTicks, precedesRepair);
+        }
+
+        boolean servesRepair() {
+            return goal == Goal.OUTPUTS || goal == Goal.HISTORY || precedesRepair;
         }
     }
 

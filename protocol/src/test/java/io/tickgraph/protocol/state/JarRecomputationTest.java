@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -60,8 +61,7 @@ class JarRecomputationTest {
             int scenarioVersion, boolean replaysAll, Submission.Goal goal, boolean expectsMark) {
         var fixture = new StateFixture();
         var jar = new BlobRef("0".repeat(64), 1);
-        String scenarioJson = "{\"format_version\":" + scenarioVersion
-                + ",\"seed\":1,\"ticks\":10,\"model\":{\"name\":\"sum\",\"jar_sha256\":\"" + jar.sha256() + "\"}}";
+        String scenarioJson = createScenarioJson(scenarioVersion, jar);
         long targetId = fixture.startRun(fixture.submitRun(scenarioJson, Optional.of(jar), replaysAll));
         fixture.updateRun(targetId, createCommit(0, 8));
 
@@ -70,5 +70,30 @@ class JarRecomputationTest {
         fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
 
         assertEquals(expectsMark, fixture.getRun(targetId).lifecycle().isSuspect(FIRST_WRONG_TICK));
+    }
+
+    @ParameterizedTest(name = "goal={0}")
+    @CsvSource({"OUTPUTS, false", "HISTORY, false", "SNAPSHOT, true"})
+    void marksNoTickOfASampledJarInTheSnapshotFromWhichARepairStarts(Submission.Goal goal, boolean expectsMark) {
+        var fixture = new StateFixture();
+        var jar = new BlobRef("0".repeat(64), 1);
+        long parentId = fixture.startRun(fixture.submitRun(createScenarioJson(4, jar), Optional.of(jar), false));
+        fixture.updateRun(parentId, createCommit(0, 5), StateFixture.createSnapshot(5));
+        long forkId = fixture.startRun(fixture.submitRun(Optional.of(new Command.ForkPoint(parentId, 5))));
+        fixture.updateRun(forkId, createCommit(6, 8));
+        fixture.applyCommand(new Command.DropSnapshot(forkId, 5));
+
+        fixture.applyCommand(new Command.Recompute(new Submission.Recomputation(forkId, goal, 6), 8));
+        fixture.finishRecomputation(forkId, FIRST_WRONG_TICK);
+        long retryId = fixture.finishRecomputation(forkId, FIRST_WRONG_TICK);
+
+        assertEquals(5, fixture.getRun(retryId).getSpec().finalTick());
+        assertTrue(fixture.getRun(retryId).lifecycle().hasFailure());
+        assertEquals(expectsMark, fixture.getRun(forkId).lifecycle().isSuspect(FIRST_WRONG_TICK));
+    }
+
+    private static String createScenarioJson(int scenarioVersion, BlobRef jar) {
+        return "{\"format_version\":" + scenarioVersion
+                + ",\"seed\":1,\"ticks\":10,\"model\":{\"name\":\"sum\",\"jar_sha256\":\"" + jar.sha256() + "\"}}";
     }
 }
