@@ -12,5 +12,4 @@ found more: `parallelPrefix` of integers is now sequential and a pool's parallel
 
 **Test** Eight expressions in `ModelDeterminismTest`.
 
-**Cost** This is not gated on the scenario version, because the old results depended on the machine. A stored run whose result
-depended on the split is marked suspect when it is executed again.
+**Cost** At first this applied to stored runs too, which [made them suspect](bug-stored-jar-meets-new-call-rules.md).

@@ -13,4 +13,4 @@ the runs, with either of two digests.
 **Test.** `ValidJarTest.copiesLookupTableOnlyIntoATableWithItsOwnOrder`. `UserModelTest` needs an iteration without a check, and
 now uses `replaceAll`.
 
-**Cost.** A jar that makes such a copy only for lookups is refused too, also in a stored run.
+**Cost.** A jar that makes such a copy only for lookups is refused too, except in a [stored run](bug-stored-jar-meets-new-call-rules.md).

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -394,18 +393,8 @@ public final class ModelBuilder {
                 List.copyOf(correctedRules),
                 List.copyOf(requiredVertices),
                 parameters.getHistory().version(),
-                findFirstJarVersion(),
+                ScenarioHistory.findFirstJarVersion(parameters),
                 resolveExpectedTraffic());
-    }
-
-    private int findFirstJarVersion() {
-        Function<Parameter, String> getJarHash =
-                model -> model.get("jar_sha256").asStringOr("");
-        return parameters.getHistory().ancestors().reversed().stream()
-                .map(ScenarioHistory.Ancestor::parameters)
-                .takeWhile(ancestor -> getJarHash.apply(ancestor).equals(getJarHash.apply(parameters)))
-                .mapToInt(ancestor -> ancestor.getHistory().version())
-                .reduce(parameters.getHistory().version(), Math::min);
     }
 
     private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {

@@ -34,6 +34,19 @@ public record ScenarioHistory(int version, List<Ancestor> ancestors) {
         }
     }
 
+    /** Returns the version of the scenario since which the lineage of the table {@code model} has had its jar, or none. */
+    public static int findFirstJarVersion(Parameter model) {
+        return model.getHistory().ancestors().reversed().stream()
+                .map(Ancestor::parameters)
+                .takeWhile(ancestor -> getJarHash(ancestor).equals(getJarHash(model)))
+                .mapToInt(ancestor -> ancestor.getHistory().version())
+                .reduce(model.getHistory().version(), Math::min);
+    }
+
+    private static String getJarHash(Parameter model) {
+        return model.get("jar_sha256").asStringOr("");
+    }
+
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
     public int getForkTick() {
         return ancestors.isEmpty() ? -1 : ancestors.getLast().lastTick();

@@ -14,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +27,7 @@ public class ValidJarTest {
             package lab;
             import io.tickgraph.api.*;
             import java.util.*;
+            import java.util.concurrent.*;
             import java.util.function.*;
             public final class Custom implements Model, VertexProgram {
                 MEMBERS
@@ -119,10 +123,55 @@ public class ValidJarTest {
         }
     }
 
+    @Test
+    void storedRunAndItsForksKeepTheirCallsUntilTheJarIsReplaced() throws IOException {
+        String statements = """
+                var table = new LinkedHashMap<Object, Integer>();
+                table.putAll(new IdentityHashMap<Object, Integer>(Map.of(Long.class, 8, Byte.class, 1)));
+                new HashSet<>(List.of(Long.class, Byte.class)).removeIf(_ -> false);
+                var terms = new ConcurrentHashMap<Integer, Integer>();
+                for (int index = 0; index < 999; index++) { terms.put(index, 1); }
+                var future = new CompletableFuture<Integer>();
+                ((Executor) ForkJoinPool.commonPool()).execute(() -> future.complete(7));
+                result = List.of(
+                        table.get(Long.class),
+                        terms.reduceValues(1, (sum, _) -> sum + 1),
+                        ForkJoinPool.getCommonPoolParallelism(),
+                        future.join(),
+                        future.orTimeout(1, TimeUnit.DAYS).join());
+                """;
+        buildJar("", statements);
+        var terms = new ConcurrentHashMap<Integer, Integer>();
+        IntStream.range(0, 999).forEach(index -> terms.put(index, 1));
+        String expected = List.of(
+                        8, terms.reduceValues(1, (sum, _) -> sum + 1), ForkJoinPool.getCommonPoolParallelism(), 7, 7)
+                .toString();
+        Scenario submitted = readScenario(directory);
+        Scenario stored = Scenario.parseJson(submitted.toJson().replace("\"format_version\":4", "\"format_version\":3"))
+                .withModelJar(submitted.getModelJar());
+        Scenario fork = submitted.asForkOf(stored, 0);
+
+        for (Scenario scenario : List.of(stored, fork, submitted.asForkOf(fork, 0))) {
+            assertEquals(expected, configureModel(scenario));
+        }
+        buildJar("int unused;", statements);
+        for (Scenario scenario : List.of(submitted, readScenario(directory).asForkOf(fork, 0))) {
+            Throwable error = assertThrows(Throwable.class, () -> configureModel(scenario));
+            assertTrue(error.toString().contains("Iterating over an IdentityHashMap"), error.toString());
+        }
+    }
+
     /** Returns the text of the jar's {@code result}. */
     public static String configureModel(Path directory) throws IOException {
+        return configureModel(readScenario(directory));
+    }
+
+    private static Scenario readScenario(Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("scenario.toml"), "ticks = 1\n[model]\njar = 'model.jar'");
-        Scenario scenario = Scenario.readFile(file, List.of());
+        return Scenario.readFile(file, List.of());
+    }
+
+    private static String configureModel(Scenario scenario) {
         return ModelJars.getJarProgram(ModelLoader.loadModel(scenario, GRAPH, scenario.getModelJar()))
                 .toString();
     }

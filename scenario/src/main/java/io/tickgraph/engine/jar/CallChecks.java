@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.jar.runtime.IterationCheck;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import io.tickgraph.engine.jar.runtime.PlatformCalls;
@@ -14,7 +13,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The checks that precede calls without a deterministic replacement. A check throws {@link NondeterminismError} when it
@@ -48,12 +46,7 @@ final class CallChecks {
                     "java/util/concurrent/(\\w*Executor\\w*Service|\\w+PoolExecutor|ForkJoinPool).(execute|submit|invoke|schedule)",
                     "java/util/concurrent/Executors.new",
                     "java/util/concurrent/(ForkJoinTask|Recursive\\w+|CountedCompleter).(fork|invokeAll)\\(",
-                    "java/util/concurrent/Complet\\w+\\.(\\w+Async|orTimeout|completeOnTimeout|delayedExecutor)\\(",
-                    "java/util/concurrent/SubmissionPublisher.<init>\\(\\)",
-                    "java/util/stream/Gatherers.mapConcurrent"),
-            CallRule.create(
-                    checkFirstOperand(PlatformCalls.class, "checkExecutor", CD_Object),
-                    "virtual java/util/concurrent/Executor.execute"),
+                    "java/util/concurrent/Complet\\w+\\.\\w+Async\\("),
             CallRule.create(
                     refuseCall("Put the data in the scenario, in the graph or in a resource of the jar."),
                     "java/io/(FileInputStream|FileReader|RandomAccessFile).<init>",
@@ -82,13 +75,6 @@ final class CallChecks {
                     "virtual java/\\S+\\.(keySet|values|entrySet|keys|elements|iterator|spliterator|stream|parallelStream)\\(\\)",
                     "virtual java/\\S+\\.(forEach|toArray)\\("),
             CallRule.create(
-                    (code, _, _) -> code.dup2()
-                            .invokestatic(
-                                    Call.describeClass(IterationCheck.class),
-                                    "checkCopy",
-                                    MethodTypeDesc.of(CD_void, CD_Object, CD_Object)),
-                    "virtual java/\\S+\\.putAll\\(Ljava/util/Map;\\)"),
-            CallRule.create(
                     (code, _, _) -> checkLastArgument(code),
                     // These copy their last argument in its iteration order. The order of a hash table or tree is its
                     // own.
@@ -96,11 +82,27 @@ final class CallChecks {
                             + "\\(\\S*Ljava/(util/(Collection|Map)|lang/Iterable);\\)"));
 
     /**
-     * The checks from scenario version 4 on. A stored run may have executed these calls without depending on the order.
+     * The checks from scenario version 4 on. A stored run may have executed these calls without depending on the order
+     * or on the threads.
      * {@link IterationCheck} itself calls {@code keySet}, {@code iterator} and {@code spliterator}, so a check of their
      * {@code super} calls would recurse.
      */
     private static final List<CallRule> VERSION_FOUR_RULES = List.of(
+            CallRule.create(
+                    refuseCall(PlatformCalls.THREAD_ADVICE),
+                    "java/util/concurrent/Complet\\w+\\.(orTimeout|completeOnTimeout|delayedExecutor)\\(",
+                    "java/util/concurrent/SubmissionPublisher.<init>\\(\\)",
+                    "java/util/stream/Gatherers.mapConcurrent"),
+            CallRule.create(
+                    checkFirstOperand(PlatformCalls.class, "checkExecutor", CD_Object),
+                    "virtual java/util/concurrent/Executor.execute"),
+            CallRule.create(
+                    (code, _, _) -> code.dup2()
+                            .invokestatic(
+                                    Call.describeClass(IterationCheck.class),
+                                    "checkCopy",
+                                    MethodTypeDesc.of(CD_void, CD_Object, CD_Object)),
+                    "virtual java/\\S+\\.putAll\\(Ljava/util/Map;\\)"),
             CallRule.create(
                     checkFirstOperand(IterationCheck.class, "checkOrder", CD_Object),
                     "(virtual|special) java/\\S+\\.(replaceAll\\(Ljava/util/function/BiFunction;|removeIf\\(|toString\\(\\))",
@@ -113,9 +115,7 @@ final class CallChecks {
     private CallChecks() {}
 
     static List<CallRule> listRules(int scenarioVersion) {
-        return scenarioVersion > ScenarioHistory.THIRD_VERSION
-                ? Stream.concat(RULES.stream(), VERSION_FOUR_RULES.stream()).toList()
-                : RULES;
+        return CallRule.selectRules(RULES, VERSION_FOUR_RULES, scenarioVersion);
     }
 
     private static void checkLastArgument(CodeBuilder code) {

@@ -21,7 +21,7 @@ final class CallReplacements {
     private static final ClassDesc BASE_STREAM = Call.describeClass(BaseStream.class);
 
     /** The first matching rule applies. */
-    static final List<CallRule> RULES = List.of(
+    private static final List<CallRule> RULES = List.of(
             CallRule.create(
                     (code, call, _) ->
                             call.withOwner(Call.describeClass(StrictMath.class)).emitInstruction(code),
@@ -49,14 +49,7 @@ final class CallReplacements {
                     "(\\S+\\.parallel(Stream)?|java/util/stream/StreamSupport.\\w+)\\(\\S*\\)Ljava/util/stream/\\w*Stream;"),
             redirectCall("java/util/Arrays.parallelSetAll", Arrays.class, "setAll"),
             redirectCall("java/util/Arrays.parallelSort", Arrays.class, "sort"),
-            redirectCall("java/util/Arrays.parallelPrefix", PlatformCalls.class, "computePrefix"),
-            CallRule.create(
-                    CallReplacements::disableParallelism,
-                    "java/util/concurrent/ConcurrentHashMap.(forEach|reduce|search)\\w*\\(J"),
-            redirectCall(
-                    "java/util/concurrent/ForkJoinPool.get(CommonPool)?Parallelism",
-                    PlatformCalls.class,
-                    "getParallelism"),
+            redirectCall("java/util/Arrays.parallelPrefix\\(\\[[DL]", PlatformCalls.class, "computePrefix"),
             CallRule.create(
                     (code, call, _) -> sortResult(code, call),
                     "java/lang/Class.get(Declared)?(Methods|Constructors)\\("),
@@ -69,7 +62,22 @@ final class CallReplacements {
                     "java/lang/Thread.getContextClassLoader\\(\\)"),
             redirectCall("java/util/ServiceLoader.load\\(Ljava/lang/Class;\\)", PlatformCalls.class, "loadService"));
 
+    /** The replacements from scenario version 4 on. The digests of a stored run may depend on the common pool's size. */
+    private static final List<CallRule> VERSION_FOUR_RULES = List.of(
+            redirectCall("java/util/Arrays.parallelPrefix\\(\\[[IJ]", PlatformCalls.class, "computePrefix"),
+            CallRule.create(
+                    CallReplacements::disableParallelism,
+                    "java/util/concurrent/ConcurrentHashMap.(forEach|reduce|search)\\w*\\(J"),
+            redirectCall(
+                    "java/util/concurrent/ForkJoinPool.get(CommonPool)?Parallelism",
+                    PlatformCalls.class,
+                    "getParallelism"));
+
     private CallReplacements() {}
+
+    static List<CallRule> listRules(int scenarioVersion) {
+        return CallRule.selectRules(RULES, VERSION_FOUR_RULES, scenarioVersion);
+    }
 
     private static CallRule redirectCall(String pattern, Class<?> owner, String methodName) {
         return CallRule.create(callStatic(owner, methodName, Object.class), pattern);

@@ -1,7 +1,10 @@
 package io.tickgraph.engine.jar;
 
+import io.tickgraph.api.ScenarioHistory;
 import java.lang.classfile.CodeBuilder;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Code to emit for the calls whose signature begins with a match of {@code pattern}. A signature has the form {@code
@@ -18,6 +21,12 @@ record CallRule(Pattern pattern, Emitter emitter) {
 
     static CallRule create(Emitter emitter, String... patterns) {
         return new CallRule(Pattern.compile("(\\w+ )?(" + String.join("|", patterns) + ")"), emitter);
+    }
+
+    static List<CallRule> selectRules(List<CallRule> rules, List<CallRule> versionFourRules, int scenarioVersion) {
+        return scenarioVersion > ScenarioHistory.THIRD_VERSION
+                ? Stream.concat(rules.stream(), versionFourRules.stream()).toList()
+                : rules;
     }
 
     boolean matchesSignature(String signature) {

@@ -22,7 +22,8 @@ import java.util.Optional;
 import java.util.Random;
 
 /** Applies {@link CallChecks} and {@link CallReplacements}, and substitutes subclasses for {@code Object} and {@code Random}. */
-record CallTransform(ClassHierarchy hierarchy, List<CallRule> checks) implements ClassTransform {
+record CallTransform(ClassHierarchy hierarchy, List<CallRule> checks, List<CallRule> replacements)
+        implements ClassTransform {
     private static final ClassDesc RANDOM = Call.describeClass(Random.class);
     private static final ClassDesc SEED_CHECKED_RANDOM = Call.describeClass(SeedCheckedRandom.class);
     private static final ClassDesc PLAIN_OBJECT = Call.describeClass(PlainObject.class);
@@ -39,7 +40,7 @@ record CallTransform(ClassHierarchy hierarchy, List<CallRule> checks) implements
 
     boolean changesCall(Call call) {
         return findCheck(call).isPresent()
-                || findRule(CallReplacements.RULES, call).isPresent()
+                || findRule(replacements, call).isPresent()
                 || (call.isConstructor() && !substituteClass(call.owner()).equals(call.owner()));
     }
 
@@ -92,7 +93,7 @@ record CallTransform(ClassHierarchy hierarchy, List<CallRule> checks) implements
         setEnumHashes(call.owner());
         setEnumHashes(call.type().returnType());
         findCheck(call).ifPresent(check -> check.emitCode(code, call, freeSlot));
-        findRule(CallReplacements.RULES, call)
+        findRule(replacements, call)
                 .ifPresentOrElse(
                         replacement -> replacement.emitCode(code, call, freeSlot), () -> call.emitInstruction(code));
     }

@@ -9,7 +9,10 @@ final class ClassRewriter {
     private final CallTransform calls;
 
     ClassRewriter(JarContent content, int scenarioVersion) {
-        calls = new CallTransform(new ClassHierarchy(content), CallChecks.listRules(scenarioVersion));
+        calls = new CallTransform(
+                new ClassHierarchy(content),
+                CallChecks.listRules(scenarioVersion),
+                CallReplacements.listRules(scenarioVersion));
     }
 
     /** Throws {@link IllegalArgumentException} if {@code classFile} is malformed or needs a later JDK. */

@@ -140,8 +140,7 @@ public final class ModelLoader {
                     + (modelJar.length == 0 ? "no jar" : actualHash));
         }
         try {
-            return new ModelClassLoader(
-                    modelJar, rewritesClasses, parameters.getHistory().version());
+            return new ModelClassLoader(modelJar, rewritesClasses, ScenarioHistory.findFirstJarVersion(parameters));
         } catch (IOException | IllegalArgumentException exception) {
             throw jarHash.createError("the model jar is invalid: " + exception.getMessage());
         }
