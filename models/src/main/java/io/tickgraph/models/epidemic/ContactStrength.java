@@ -38,6 +38,15 @@ record ContactStrength(
                 parseWeight(model.get("weight_attribute"), graph));
     }
 
+    /**
+     * Returns the value to which a smaller positive strength is raised, since an {@link Exposure} holds a float. It is 0 if the
+     * constant multipliers are unchanged since a run up to scenario version 3, in which such a strength became 0.
+     */
+    static double findMinStrength(Stage stage) {
+        int changeTick = stage.findChangeTick(model -> Parameters.describeKeys(model, "weight_scale", "layer_factors"));
+        return stage.hasFourthVersionIn(changeTick) ? Float.MIN_VALUE : 0;
+    }
+
     private static @Nullable EdgeAttribute parseWeight(Parameter parameter, GraphSchema graph) {
         boolean isSwitch = parameter.getKind() == Parameter.Kind.BOOLEAN || !parameter.isPresent();
         if (isSwitch && !parameter.asBooleanOr(graph.findEdgeAttribute("weight").isPresent())) {

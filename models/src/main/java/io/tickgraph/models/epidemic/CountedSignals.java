@@ -46,8 +46,10 @@ record CountedSignals(int contactClass, double strength) {
             }
         }
         // The encoding rounds the strength as it does for detailed signals.
+        double product = infectivity * strength.layerFactors()[0];
+        double minStrength = product > 0 ? ContactStrength.findMinStrength(stage) : 0;
         return new CountedSignals(
-                classes[0], Exposure.getStrength(Exposure.encodeWord(infectivity * strength.layerFactors()[0], 0, 0)));
+                classes[0], Exposure.getStrength(Exposure.encodeWord(Math.max(minStrength, product), 0, 0)));
     }
 
     /** Returns the contact classes that {@code table} assigns to the contagious states of {@code parent}. */

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * An upper bound on the hazard of a signal in any tick, for an infectivity of 1.
  *
  * @param unitBounds the bounds for weight 1, by sender state, then by layer and the sender's isolation bit
+ * @param minBound covers a strength that is {@linkplain ContactStrength#findMinStrength raised}, or a product that underflows
  */
 record HazardBound(
-        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
+        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight, double minBound) implements WakeFunction {
     /** Keeps the products with further multipliers finite. */
     private static final double MAX_BOUND = 1e200;
 
@@ -53,7 +54,13 @@ record HazardBound(
         var bound = new HazardBound(
                 bounds,
                 Stream.of(bounds).anyMatch(HazardBound::dependsOnLayer) ? function.layers() : Layers.SINGLE,
-                function.strength().weight());
+                function.strength().weight(),
+                Double.MIN_NORMAL
+                        + Math.min(
+                                MAX_BOUND,
+                                Math.max(current.minStrength(), inherited.minStrength())
+                                        / MIN_INFECTIVITY
+                                        * Arrays.stream(classBounds).max().orElse(0)));
         InheritedInfectivity change = function.inheritedInfectivity();
         return current.format().isExtended() || inherited.format().isExtended() || change != null
                 ? new ScaledWakeFunction(
@@ -111,7 +118,7 @@ record HazardBound(
         int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
         double[] bounds = unitBounds[Exposure.getIndex(payload)];
         double bound = index < bounds.length ? bounds[index] : 0;
-        // The summand covers a product that underflows.
-        return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
+        return (bound > 0 ? minBound : Double.MIN_NORMAL)
+                + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
     }
 }

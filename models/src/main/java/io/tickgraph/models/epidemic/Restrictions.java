@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scheduled the restrictions of the edge function, by tick
  * @param byMembershipBit element i has bit i of a membership mask; the first is isolation
+ * @param minStrength see {@link ContactStrength#findMinStrength}
  */
 record Restrictions(
         PersonFields fields,
@@ -29,7 +30,8 @@ record Restrictions(
         Restriction[] byMembershipBit,
         ExposureFormat format,
         TickCache<Restriction[]> recipientClosures,
-        @Nullable Schedules schedules) {
+        @Nullable Schedules schedules,
+        double minStrength) {
     static final int ISOLATION_BIT = 1;
 
     static Restrictions declareRestrictions(Configuration configuration) {
@@ -77,7 +79,8 @@ record Restrictions(
                 byMembershipBit.toArray(Restriction[]::new),
                 ExposureFormat.selectFormat(configuration),
                 TickCache.indexByTick(recipientClosures.toArray(Restriction[]::new), Restriction::activity),
-                Schedules.parseSchedules(configuration));
+                Schedules.parseSchedules(configuration),
+                ContactStrength.findMinStrength(stage));
     }
 
     /** Returns the closures with a threshold by group, and those for which no membership bit is left. */
@@ -189,7 +192,8 @@ record Restrictions(
         if (!(strength > 0)) {
             return false;
         }
-        signal.setWord(0, Exposure.encodeWord(strength, contactClass, pendingMask));
+        signal.setWord(
+                0, Exposure.encodeWord(strength < minStrength ? minStrength : strength, contactClass, pendingMask));
         if (format.isExtended()) {
             signal.setWord(1, format.encodeSecondWord(signal, layer));
         }

@@ -52,8 +52,9 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
         });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
         // A fork applies its weight_scale and infectivity to the signals that its parent counted.
-        double countedStrength =
-                function.strength().layerFactors()[0] * Math.max(1, function.computeCountedInfectivity());
+        double countedStrength = Math.max(
+                function.restrictions().current().minStrength(),
+                function.strength().layerFactors()[0] * Math.max(1, function.computeCountedInfectivity()));
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()
                 .wakeWithProbability(

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * The tracing interventions of one stage. They follow the edges on which a contact takes place: no self-loop, and none
- * whose strength is 0 in the tick of detection. Isolation does not count, since it begins with the detection.
+ * whose strength is 0 in the tick in which the case is handled. Isolation does not count, since it begins with the detection.
  *
  * <p>A signal is encoded as an {@link Exposure} whose index has bit i for rule i. If no closure depends on the sender,
  * the payload is that index alone.
