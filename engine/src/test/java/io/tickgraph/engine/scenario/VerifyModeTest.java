@@ -57,6 +57,18 @@ class VerifyModeTest {
     }
 
     @Test
+    void appliesDefaultOfTheModelThatAnOverrideSelects() {
+        assertTrue(Scenario.parseJson(BUILT_IN.toJson())
+                .asNewRun()
+                .withOverrides(List.of("model.jar_sha256='00'"))
+                .replaysAll());
+        assertTrue(Scenario.parseJson(JAR.toJson())
+                .asNewRun()
+                .withOverrides(List.of("model={name='wcc'}"))
+                .prefersStandbys());
+    }
+
+    @Test
     void keepsTrustInJarOfThirdFormatVersion() {
         assertFalse(parseAsStored(JAR, "sampled", 3).asNewRun().replaysAll());
     }

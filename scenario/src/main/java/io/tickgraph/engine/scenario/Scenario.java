@@ -145,8 +145,10 @@ public final class Scenario {
         // Earlier format versions stored their default, "sampled", which therefore is not a choice of the user.
         boolean hasOldDefault =
                 history.version() < (hasModelJar() ? FIRST_REPLAY_VERSION : FIRST_STANDBY_VERSION) && !verifiesAll();
+        // An override may replace a built-in model with a jar or the reverse, and each has its own default.
+        boolean hasDefault = hasOldDefault || verifyMode.equals(getDefaultVerifyMode(hasModelJar()));
         return new Scenario(
-                hasOldDefault ? root.withoutEntry("verify") : root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
+                hasDefault ? root.withoutEntry("verify") : root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
     }
 
     /** Returns this scenario for a fork that continues after {@code tick}, which ran under {@code parent}. */
@@ -295,9 +297,13 @@ public final class Scenario {
                 && model.entries().containsKey(JAR_HASH_KEY);
     }
 
+    private static String getDefaultVerifyMode(boolean hasModelJar) {
+        return hasModelJar ? "replay" : "standby";
+    }
+
     private static String readVerifyMode(Parameter verify, boolean hasModelJar) {
         if (!verify.isPresent()) {
-            return hasModelJar ? "replay" : "standby";
+            return getDefaultVerifyMode(hasModelJar);
         }
         String mode = readChoice(verify, List.of("sampled", "standby", "replay", "all"));
         if (mode.equals("replay") && !hasModelJar) {
