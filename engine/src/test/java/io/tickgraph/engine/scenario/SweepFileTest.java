@@ -123,6 +123,27 @@ class SweepFileTest {
                 readSamples("model.a,model.b\n2020-03-16 00:00:00,2020/3/6\n"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"12_3", "1_0.5", "0x1F", "0b1"})
+    void keepsSampledLabelThatIsANumberOnlyInToml(String label) throws IOException {
+        assertEquals(List.of(Map.of("sample", "0", "model.a", label)), readSamples("model.a\n" + label + "\n"));
+    }
+
+    @Test
+    void refusesGridKeyThatTheBaselineVariesToo() throws IOException {
+        String scenarios = """
+                [[scenarios]]
+                name = "first"
+                grid = { "model.a" = [1, 2] }
+                [[scenarios]]
+                name = "second"
+                grid = { "model.%s" = [1, 2] }
+                """;
+        String message = assertRefused(scenarios.formatted("a"));
+        assertTrue(message.contains("the baseline is ambiguous"), message);
+        assertEquals(4, readSweep(scenarios.formatted("b")).countRuns());
+    }
+
     @Test
     void keepsSampledLabelsAndArrays() throws IOException {
         assertEquals(

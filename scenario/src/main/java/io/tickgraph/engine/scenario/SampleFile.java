@@ -19,6 +19,9 @@ final class SampleFile {
     private static final Pattern KEY_PATH = Pattern.compile("(?i)(model|" + String.join("|", Scenario.TOP_LEVEL_KEYS)
             + ")([.\\[](\"[^\"]*+\"|'[^']*+'|[^,;|\\s\"'])++)?");
 
+    /** Text such as {@code 12_3} or {@code 0x1F}, which is a number in TOML, but not in a table. */
+    private static final Pattern NUMBER_LIKE_LABEL = Pattern.compile("[-+]?[0-9][-+0-9.eE]*_[-+0-9.eE_]*|0[box]\\w+");
+
     /** A double that is printed with 15 significant digits is exact below this value. */
     private static final double EXACT_INTEGER_LIMIT = 1e15;
 
@@ -92,6 +95,8 @@ final class SampleFile {
                     ? new Node.Scalar((long) cell.number(), location)
                     : Node.createReal(cell.number(), location);
         }
-        return KeyOverride.parseValue(text, location);
+        return NUMBER_LIKE_LABEL.matcher(text).matches()
+                ? new Node.Scalar(text, location)
+                : KeyOverride.parseValue(text, location);
     }
 }

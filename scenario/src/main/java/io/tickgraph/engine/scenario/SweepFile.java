@@ -101,6 +101,10 @@ public final class SweepFile {
             }
             checkLabelsKept(entry.get("set"), parent.values());
             checkLabelsKept(entry.get("grid"), parent.values());
+            if (!variants.isEmpty()) {
+                checkUniqueBaseline(
+                        entry.get("grid"), entries.asList().getFirst().get("grid"));
+            }
             Scenario scenario = applySettings(parent.scenario(), entry.get("set"), fixedKeys);
             List<GridPoint> points = expandGrid(scenario, entry.get("grid"), fixedKeys);
             variantCount += points.size();
@@ -108,6 +112,20 @@ public final class SweepFile {
             points.forEach(point -> variants.add(new Sweep.Variant(name, point.formatLabels(), point.scenario())));
         }
         return variants;
+    }
+
+    /** Refuses a key that {@code baselineGrid} varies too, since differences are from its first point, not the equal one. */
+    private static void checkUniqueBaseline(Parameter grid, Parameter baselineGrid) {
+        for (String baselineKey : baselineGrid.getKeys()) {
+            for (String key : grid.getKeys()) {
+                if (findTargetKey(key).equals(findTargetKey(baselineKey))
+                        && baselineGrid.get(baselineKey).asList().size() > 1) {
+                    throw grid.get(key)
+                            .createError("the first scenario varies this key too, so the baseline is ambiguous. Move"
+                                    + " the key to the top-level [grid], or put a scenario without a grid first");
+                }
+            }
+        }
     }
 
     private Scenario applySettings(Scenario base, Parameter settings, Set<String> fixedKeys) {
