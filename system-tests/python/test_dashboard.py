@@ -287,6 +287,10 @@ def test_takeover_has_one_row_with_all_shards_and_the_time_lost(page: Page, acti
     )
     page.wait_for_text("events", r"worker-8.* 0\.5 s, shared by 2 rows(?s:.*)worker-7.* not measured")
 
+    verification = {**unmeasured, "type": "verification", "detail": "no standby fits"}
+    page.transform_responses("/events", f"() => {json.dumps([verification])}")
+    page.wait_for_text("events", r"(?s)no standby fits(?!.*not measured)")
+
 
 def test_infectious_curve_is_shown_when_it_is_the_last_state(
     page: Page, cluster: Cluster, graph_directory: Path

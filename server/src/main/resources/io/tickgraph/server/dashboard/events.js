@@ -69,9 +69,9 @@ function formatDetail(group) {
   return [formatDistinct(causes, 1), replayText].filter(Boolean).join("; ");
 }
 
-/** The delay of a resumption is that of its pause, and a migration has none. */
+/** The delay of a resumption is that of its pause, and a migration or a change of verification has none. */
 function hasTimeLost([event]) {
-  return !["resume", "migration"].includes(event.type);
+  return !["resume", "migration", "verification"].includes(event.type);
 }
 
 function formatTimeLost(group, groups) {
