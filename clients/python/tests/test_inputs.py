@@ -98,6 +98,7 @@ def test_table_keeps_numbers_exact(tmp_path: Path) -> None:
     ("fields", "expected_labels"),
     [
         ([], []),
+        (["a\0b", "\0", "a\0c", "\1\2\0\1\3"], ["a\0b", "\0", "a\0c", "\1\2\0\1\3"]),
         (["100", "1E2", "250.1", "250.10", "01001"], ["100", "1E2", "250.1", "250.10", "01001"]),
         (["NA", "NaN", "true", '""'], ["NA", "NaN", "true", ""]),
         (["'+65y", "''=1", "'s-Hertogenbosch", "'-1"], ["+65y", "'=1", "'s-Hertogenbosch", "'-1"]),
@@ -127,4 +128,17 @@ def test_tables_that_end_early_give_a_warning(tmp_path: Path, monkeypatch: pytes
     launcher.chmod(0o700)
     monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
     with pytest.warns(UserWarning, match=message):
+        run_command(["results"])
+
+
+def test_rows_that_may_be_lost_give_a_warning(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    reason = "An earlier release may have lost the output rows of the ticks 6..9"
+    launcher = tmp_path / "launcher"
+    launcher.write_text(
+        f"#!/bin/sh\necho '{reason}, which are being recomputed' >&2\n"
+        f"echo '{reason}, if they had any, and they cannot be recomputed now' >&2\n"
+    )
+    launcher.chmod(0o700)
+    monkeypatch.setenv("TICKGRAPH_LAUNCHER", str(launcher))
+    with pytest.warns(UserWarning, match="ticks 6..9, if they had any"):
         run_command(["results"])

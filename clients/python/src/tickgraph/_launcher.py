@@ -19,6 +19,7 @@ INVALID_INPUT_EXIT_STATUS = 2
 # The command has no exit status of its own for an outage.
 OUTAGE_MESSAGE_PREFIX = "No coordinator completed the request"
 MISSING_ROWS_MESSAGE = re.compile(r"(?:the output tables end at|rt lacks the secondary cases after) tick -?\d+")
+LOST_ROWS_MESSAGE = re.compile(r"An earlier release may have lost the output rows .* cannot be recomputed now")
 
 
 def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
@@ -68,6 +69,8 @@ def _start_process(arguments: list[str], output_file: IO[str]) -> "subprocess.Po
 def warn_about_missing_rows(error_output: str) -> None:
     if messages := MISSING_ROWS_MESSAGE.findall(error_output):
         warnings.warn(f"The run's last rows are not stored yet: {'; '.join(messages)}", stacklevel=2)
+    if match := LOST_ROWS_MESSAGE.search(error_output):
+        warnings.warn(match[0], stacklevel=2)
 
 
 def find_launcher() -> str:

@@ -1,7 +1,9 @@
 """Reads result files with the column types that tickgraph declares for them."""
 
 import importlib.util
+import io
 import json
+import mmap
 from collections.abc import Callable, Hashable
 from pathlib import Path
 from typing import TypedDict
@@ -70,8 +72,9 @@ def read_csv_table(path: Path, columns: list[Column]) -> pd.DataFrame:
     # Names need not be unique, so the columns are read by index.
     columns_by_key = {str(index): column for index, column in enumerate(columns)}
     dtypes: dict[Hashable, str] = {key: _get_dtype(column) for key, column in columns_by_key.items()}
+    has_nul = _contains_nul(path)
     table = pd.read_csv(
-        path,
+        _escape_nul(path) if has_nul else path,
         header=0,
         names=list(columns_by_key),
         dtype=dtypes,
@@ -81,10 +84,22 @@ def read_csv_table(path: Path, columns: list[Column]) -> pd.DataFrame:
     )
     for key in columns_by_key:
         if dtypes[key] == "str":
+            if has_nul:
+                table[key] = table[key].str.replace("\x01\x02", "\x00").str.replace("\x01\x03", "\x01")
             is_escaped = table[key].str.startswith("'", na=False)
             if is_escaped.any():
                 table.loc[is_escaped, key] = table[key][is_escaped].str.replace(FORMULA_ESCAPE, r"\1", regex=True)
     return table.set_axis(_list_names(columns), axis="columns")
+
+
+def _contains_nul(path: Path) -> bool:
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        return content.find(b"\x00") >= 0
+
+
+def _escape_nul(path: Path) -> io.BytesIO:
+    """The parser of pandas ends a field at NUL. The escape character is U+0001."""
+    return io.BytesIO(path.read_bytes().replace(b"\x01", b"\x01\x03").replace(b"\x00", b"\x01\x02"))
 
 
 def _list_names(columns: list[Column]) -> list[str]:

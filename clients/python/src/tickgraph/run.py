@@ -66,6 +66,7 @@ class Run:
         self._session = session
         self._path = f"runs/{run_id}"
         self._last_status: RunStatus | None = None
+        self._submission: tuple[str, str] | None = None
 
     def __repr__(self) -> str:
         return f"Run(run_id={self.run_id})"
@@ -76,7 +77,10 @@ class Run:
     ) -> "Run":
         """Posts a submission or a fork. All attempts carry the same request id."""
         body = {**inputs, "overrides": format_overrides(overrides), "request_id": request_id or str(uuid.uuid4())}
-        return cls(session, session.send_request("POST", path, body, is_fenced=True)["run_id"])
+        response = session.send_request("POST", path, body, is_fenced=True)
+        run = cls(session, response["run_id"])
+        run._check_submission(response)
+        return run
 
     def get_status(self) -> RunStatus:
         return self._fetch_status(math.inf)
@@ -212,8 +216,20 @@ class Run:
         return Calendar(calendar["start_date"], calendar["ticks_per_day"])
 
     def _fetch_status(self, deadline: float) -> RunStatus:
-        self._last_status = RunStatus.from_json(self._session.send_request("GET", self._path, deadline=deadline))
+        response = self._session.send_request("GET", self._path, deadline=deadline)
+        self._check_submission(response)
+        self._last_status = RunStatus.from_json(response)
         return self._last_status
+
+    def _check_submission(self, status: dict[str, Any]) -> None:
+        """Raises RunFailedError if status is that of another run than the first status that this handle has seen."""
+        submission = (status["request_id"], status["submitted_at"])
+        self._submission = self._submission or submission
+        if submission != self._submission:
+            raise RunFailedError(
+                f"The id {self.run_id} now belongs to another run, because the cluster was restored from a copy or"
+                " created again. Submit the run again."
+            )
 
     def _count_vertices(self) -> int:
         return self._session.count_vertices(self.get_status().graph_id)

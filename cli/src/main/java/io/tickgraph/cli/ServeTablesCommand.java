@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,6 +78,7 @@ final class ServeTablesCommand implements Callable<Integer> {
     private static Response executeRequest(ClusterClient client, Request request, PrintStream responses) {
         try {
             Future<RunStatus> status = EXECUTOR.submit(() -> client.getRun(request.runId()));
+            var messages = new StringJoiner("\n");
             RunResults.WrittenTable table = new RunResults(client, request.runId())
                     .selectTable(request.table())
                     .selectFormat(OutputFormat.valueOf(request.format().toUpperCase(Locale.ROOT)))
@@ -84,9 +86,10 @@ final class ServeTablesCommand implements Callable<Integer> {
                     .writeTable(
                             ResultTasks.awaitResult(status),
                             Path.of(request.outputDirectory()),
-                            (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes));
-            return new Response(
-                    ExitCode.OK, table.extent().describeMissingRows().orElse(""), table.columns());
+                            (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes),
+                            messages::add);
+            table.extent().describeMissingRows().ifPresent(messages::add);
+            return new Response(ExitCode.OK, messages.toString(), table.columns());
         } catch (IOException | RuntimeException exception) {
             var errorOutput = new StringWriter();
             int exitStatus = Main.reportFailure(exception, new PrintWriter(errorOutput));

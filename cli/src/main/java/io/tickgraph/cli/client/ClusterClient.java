@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -242,16 +243,26 @@ public final class ClusterClient implements AutoCloseable {
         return getJson(getRunPath(runId, ""), RunStatus.class);
     }
 
+    /** Returns the current status of the run of {@code earlier}. Throws if its id now belongs to another run. */
+    public RunStatus refreshStatus(RunStatus earlier) throws IOException {
+        RunStatus status = getRun(earlier.runId());
+        if (!Objects.equals(status.requestId(), earlier.requestId())
+                || !Objects.equals(status.submittedAt(), earlier.submittedAt())) {
+            throw new IOException("The id " + earlier.runId() + " now belongs to another run, because the cluster was"
+                    + " restored from a copy or created again. Submit the run again.");
+        }
+        return status;
+    }
+
     /** Polls until the run has ended or {@code condition}, which sees every polled status, holds. */
     public RunStatus waitUntil(long runId, Predicate<RunStatus> condition) throws IOException {
         var backoff = new Backoff(MAX_POLL_INTERVAL);
-        while (true) {
-            RunStatus status = getRun(runId);
-            if (condition.test(status) || status.state().isTerminal()) {
-                return status;
-            }
+        RunStatus status = getRun(runId);
+        while (!condition.test(status) && !status.state().isTerminal()) {
             backoff.sleepBeforeRetry();
+            status = refreshStatus(status);
         }
+        return status;
     }
 
     public RunInputs getInputs(long runId) throws IOException {

@@ -230,15 +230,20 @@ public final class RunResults {
     /**
      * Writes only the file of the selected table, as of {@code status}, to the empty {@code directory}. Throws if
      * the run has suspect ticks, or if the table would lack committed ticks of a range whose end was selected.
+     *
+     * @param waitListener receives the reason why the download is delayed, or why rows may be missing
      */
-    public WrittenTable writeTable(RunStatus status, Path directory, TransferListener listener) throws IOException {
+    public WrittenTable writeTable(
+            RunStatus status, Path directory, TransferListener listener, Consumer<String> waitListener)
+            throws IOException {
         int lastTick = checkSelectedTicks(status);
         checkNoSuspectTicks(status);
         int expectedTick = Math.min(lastTick, lastSelectedTick);
         if (lastSelectedTick < Integer.MAX_VALUE) {
             awaitOutputTick(expectedTick, status);
         }
-        WrittenTables tables = streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, _ -> {});
+        WrittenTables tables =
+                streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, waitListener);
         return new WrittenTable(
                 tables.filesByName().values().iterator().next().columns(),
                 new Extent(

@@ -43,7 +43,7 @@ public final class RunWatcher {
                 observer.handleStatus(status, progressBar);
                 backoff.sleepBeforeRetry();
                 try {
-                    status = client.getRun(status.runId());
+                    status = client.refreshStatus(status);
                 } catch (ClusterUnavailableException exception) {
                     progressBar.printMessage("Still waiting. " + exception.getMessage());
                 }

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
+import io.tickgraph.cli.run.RunWatcher;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.scenario.ModelLoader;
@@ -102,6 +103,28 @@ class ClusterClientTest {
             assertEquals(
                     "answer", new String(session.executeCall(endpoint -> endpoint.sendRequest("GET", "/")), UTF_8));
             assertEquals(0, failedRequestCount.get());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"request_id", "submitted_at"})
+    void waitFailsIfTheRunIdIsReused(String key) throws IOException {
+        var requestCount = new AtomicInteger();
+        String url = startServer(exchange -> sendResponse(
+                exchange,
+                200,
+                "{\"run_id\": 7, \"reason\": \"\", \"state\": \"%s\", \"%s\": \"%s\"}"
+                        .formatted(
+                                requestCount.get() < 2 ? "RUNNING" : "COMPLETED",
+                                key,
+                                requestCount.getAndIncrement() < 2)));
+        try (var client = new ClusterClient(createClusterFile(url), Duration.ofSeconds(50))) {
+            var error = assertThrows(IOException.class, () -> client.waitUntil(7, _ -> false));
+            assertTrue(error.toString().contains("belongs to another run"), error::toString);
+
+            requestCount.set(0);
+            error = assertThrows(IOException.class, () -> RunWatcher.watchRun(client, client.getRun(7), (_, _) -> {}));
+            assertTrue(error.toString().contains("belongs to another run"), error::toString);
         }
     }
 
@@ -324,7 +347,20 @@ class ClusterClientTest {
     }
 
     @Test
-    void refusesTableWhoseTicksBecameSuspectDuringTheWaitForItsRows(@TempDir Path directory) throws IOException {
+    void refusesTableWhoseTicksBecameSuspectDuringTheWaitForItsRows(@TempDir Path directory) {
+        String message = assertThrows(IOException.class, () -> writeTransitions(directory, 3, ""))
+                .toString();
+        assertTrue(message.contains("Tick 3 of run 7 could not be reproduced"), message);
+    }
+
+    @Test
+    void reportsWhyATableMayLackRows(@TempDir Path directory) throws IOException {
+        assertEquals(List.of("Rows may be lost"), writeTransitions(directory, -1, "Rows may be lost"));
+    }
+
+    /** Returns the messages of a download whose first status has no suspect tick. */
+    private List<String> writeTransitions(Path directory, int firstSuspectTick, String outputReason)
+            throws IOException {
         GraphManifest graph =
                 new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory.resolve("graph"));
         var segment = new RunInputs.Segment(0, Scenario.parseToml(EPIDEMIC_TOML).toJson(), null, 7, new byte[0]);
@@ -332,11 +368,11 @@ class ClusterClientTest {
                 "inputs",
                 ApiJson.MAPPER.writeValueAsString(new RunInputs(graph.graphId(), List.of(segment), -1)),
                 "outputs",
-                ApiJson.MAPPER.writeValueAsString(new OutputStatus(true, "", 12, List.of())),
+                ApiJson.MAPPER.writeValueAsString(new OutputStatus(true, outputReason, 12, List.of())),
                 graph.graphId(),
                 graph.toJson(),
                 "7",
-                "{\"state\": \"FAILED\", \"committed_tick\": 12, \"first_suspect_tick\": 3}");
+                "{\"state\": \"FAILED\", \"committed_tick\": 12, \"first_suspect_tick\": " + firstSuspectTick + "}");
         String url = startServer(exchange -> sendResponse(
                 exchange,
                 200,
@@ -346,11 +382,9 @@ class ClusterClientTest {
         try (var client = new ClusterClient(createClusterFile(url))) {
             RunResults results =
                     new RunResults(client, 7).selectTable("transitions").selectTicks("0", "10");
-            String message = assertThrows(
-                            IOException.class,
-                            () -> results.writeTable(earlierStatus, directory, TransferListener.NONE))
-                    .toString();
-            assertTrue(message.contains("Tick 3 of run 7 could not be reproduced"), message);
+            var messages = new ArrayList<String>();
+            var _ = results.writeTable(earlierStatus, directory, TransferListener.NONE, messages::add);
+            return messages;
         }
     }
 
