@@ -193,6 +193,23 @@ class ForkRulesTest extends ModelTestBase {
     }
 
     @Test
+    void appendedVariantKeepsTheInfectivityOfAStoredRun() throws IOException {
+        String overrides = "variants=[{name='a', transmissibility=1e-12}, {name='b'}]; weight_scale=4e9";
+        Scenario stored = convertToThirdVersion(createScenario(FORK_TICK, overrides));
+        List<Scenario> unchanged = List.of(stored, createScenario(LAST_TICK, overrides));
+        List<Scenario> appended = List.of(stored, createScenario(LAST_TICK, overrides + "; variants.2={name='c'}"));
+        assertEquals(countFinalStates(unchanged), countFinalStates(appended));
+    }
+
+    /** Returns the numbers of people in S, E, I and R. A digest would include the field of an appended variant. */
+    private List<Long> countFinalStates(List<Scenario> lineage) throws IOException {
+        OutputRecorder output = runOnBothEngines(OutputRecorder.loadLineage(graph, lineage));
+        return Stream.of("S", "E", "I", "R")
+                .map(output.ticks.getLast().counts()::get)
+                .toList();
+    }
+
+    @Test
     void checksInfectivityThatAForkOfAStoredRunChanges() {
         List<ModelDefinition> models = OutputRecorder.loadLineage(
                 graph,

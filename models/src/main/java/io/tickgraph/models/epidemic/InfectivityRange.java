@@ -1,26 +1,51 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the product of {@code infectivity} and one of {@code transmissibilities} within what an {@link ExposureFormat} holds. */
-record InfectivityRange(PersonFactor infectivity, double[] transmissibilities, double otherScale) {
-    /** Returns null if every product is 1, or if they are unchanged since a run that was stored with clamped products. */
+/**
+ * Keeps the product of {@code infectivity} and one of {@code transmissibilities} within what an {@link ExposureFormat} holds.
+ *
+ * @param checkedVariants omits those whose product is unchanged since a run that was stored with clamped products
+ */
+record InfectivityRange(
+        PersonFactor infectivity, double[] transmissibilities, BitSet checkedVariants, double otherScale) {
+    /** Returns null if every product is 1, or if no variant is checked. */
     static @Nullable InfectivityRange createRange(
             Stage stage, PersonFactor infectivity, PersonFactor susceptibility, ContactStrength strength) {
-        double[] transmissibilities = stage.model().get("variants").asList().stream()
-                .mapToDouble(variant -> Parameters.parseMultiplier(variant.get("transmissibility")))
-                .toArray();
-        int changeTick = stage.findChangeTick(model -> Parameters.describeKeys(model, "infectivity", "variants"));
-        return stage.hasFourthVersionIn(changeTick) && ExposureFormat.hasSource(stage)
+        double[] transmissibilities = parseTransmissibilities(stage.model());
+        var checkedVariants = new BitSet();
+        IntStream.range(0, transmissibilities.length)
+                .filter(variant ->
+                        stage.hasFourthVersionIn(stage.findChangeTick(model -> describeProduct(model, variant))))
+                .forEach(checkedVariants::set);
+        return !checkedVariants.isEmpty() && ExposureFormat.hasSource(stage)
                 ? new InfectivityRange(
                         infectivity,
-                        transmissibilities.length == 0 ? new double[] {1} : transmissibilities,
+                        transmissibilities,
+                        checkedVariants,
                         susceptibility.getScale()
                                 * Arrays.stream(strength.layerFactors()).max().orElse(1))
                 : null;
+    }
+
+    private static double[] parseTransmissibilities(Parameter model) {
+        double[] transmissibilities = model.get("variants").asList().stream()
+                .mapToDouble(variant -> Parameters.parseMultiplier(variant.get("transmissibility")))
+                .toArray();
+        return transmissibilities.length == 0 ? new double[] {1} : transmissibilities;
+    }
+
+    private static Object describeProduct(Parameter model, int variant) {
+        return List.of(
+                Parameters.describeKeys(model, "infectivity"),
+                Arrays.stream(parseTransmissibilities(model)).skip(variant).findFirst());
     }
 
     /** Fails a run in its first tick instead of when the person first sends a signal. */
@@ -36,7 +61,9 @@ record InfectivityRange(PersonFactor infectivity, double[] transmissibilities, d
     /** Rounds the lower tail of a drawn factor up to the smallest product, and throws for any other outside the range. */
     double computeProduct(VertexBlock block, int row, double rowInfectivity, int variant) {
         double product = rowInfectivity * transmissibilities[variant];
-        if (product == 0 || (product >= ExposureFormat.MIN_INFECTIVITY && product <= ExposureFormat.MAX_INFECTIVITY)) {
+        if (!checkedVariants.get(variant)
+                || product == 0
+                || (product >= ExposureFormat.MIN_INFECTIVITY && product <= ExposureFormat.MAX_INFECTIVITY)) {
             return product;
         }
         if (product < ExposureFormat.MIN_INFECTIVITY

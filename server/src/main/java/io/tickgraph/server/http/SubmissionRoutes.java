@@ -104,6 +104,7 @@ final class SubmissionRoutes {
             throw new InvalidInputException("A fork runs on the graph of its parent, " + graphId);
         }
         int tick = Requests.requireCommittedTick(parent, Requests.requireKey("tick", request.tick()));
+        StoredForks.checkForkTick(parent.getSpec(), tick);
         Scenario scenario = resolveScenario(request, parent.getSpec().scenarioJson())
                 .asForkOf(Scenario.parseJson(parent.getSpec().getSpecAt(tick).resolveScenarioJson()), tick);
         if (scenario.getFinalTick() < tick) {
