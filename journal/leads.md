@@ -8,6 +8,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - `status` and sweeps fail until the runs of a lost catalog page are deleted. Leaders that each last under 15 s start no repair.
 - A replaced coordinator's machine may act as the leader for its first 3 s if its replacement leads.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
+- The files of deleted runs count toward a coordinator's heap limit until they are collected. A malformed chunked body gets 503 instead of 400.
 - An EIO on a checkpoint is a `corruption` event.
 - A hung page fault in a mapped blob is not timed. Coordinators' disks are not monitored.
 
@@ -21,6 +22,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - With a heap of 160 MiB, far below the default, a dense run ended a worker. Seen once; the cause is unknown.
 - Outside any heap budget are a checkpoint's header, the setup terms of several runs on a coordinator, and a jar's arrays per shard.
   One dense run of 4,096 shards may fill a heap below 1.5 GiB.
+- Runs that lack heap alternate between `PAUSED` and `QUEUED` while another executes. Seen.
+- A refused inbox demands 12 times its size in the planner and 8 times on the worker, so a tick between those limits may pause in vain.
 - Standbys yield in vain if fragmentation, or other runs' primaries on the heap, keep a run paused. They also gather on some workers.
 - After a failover, one further tick is released beside the committed, unsealed rows.
 - No command cancels a recomputation. A stall that a faulty disk causes can pre-empt a run that exceeds its reservation.
