@@ -40,6 +40,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A valid multi-line CSV field whose lines have as many commas as a row is refused, and no option accepts it. Seen.
 - The error for an unquoted `#tag` recommends `--ids text`, which refuses that row too. With text ids, a part whose rows are all commented out is read as edges.
 - In the dashboard, one run whose inputs cannot be read hides the settings of later runs from the filter.
+- `manifest.json` does not record that an earlier release may have lost a table's last rows. `--set model.name` is ignored for a jar with `class`.
+- `probability = 1` is still uncertain if the recipient's multipliers are below 1e-53.
 - `check` compares the names of counters only in the final tick.
 - `run` without `--detach` waits without limit, with a message, while its submission gets 503.
 
