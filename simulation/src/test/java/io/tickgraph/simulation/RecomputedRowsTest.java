@@ -3,6 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunSpec;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,10 +38,11 @@ class RecomputedRowsTest {
         }
     }
 
-    @Test
-    void storesNoRowsThatTwoRepairsDoNotReproduce() throws IOException {
-        // One machine verifies no tick, so the difference makes one suspect.
-        try (var script = new ScriptedRun(1, WORKLOAD, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+    /** One machine verifies no tick, so the difference makes one suspect. Three machines have agreed on each tick. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, false"})
+    void storesNoRowsThatTwoRepairsDoNotReproduce(int machineCount, boolean expectsMark) throws IOException {
+        try (var script = new ScriptedRun(1, WORKLOAD, machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             script.finishRuns();
             List<BlobRef> parts = script.getRun(1).listBlobs().outputParts();
             int wrongTick = IntStream.rangeClosed(5, WORKLOAD.spec.finalTick())
@@ -52,7 +53,17 @@ class RecomputedRowsTest {
             script.cluster.engine.outputsByTick.put(wrongTick, new byte[0]);
             repairOutputs(script, 1);
 
-            assertEquals(OptionalInt.of(wrongTick), script.getRun(1).lifecycle().firstSuspectTick());
+            assertEquals(
+                    expectsMark ? OptionalInt.of(wrongTick) : OptionalInt.empty(),
+                    script.getRun(1).lifecycle().firstSuspectTick());
+            String failure = script.cluster
+                    .commitLog
+                    .getState()
+                    .getRecomputations(1)
+                    .getFirst()
+                    .lifecycle()
+                    .failure();
+            assertTrue(failure.contains("tick " + wrongTick + " differs"), failure);
             assertEquals(parts, script.getRun(1).listBlobs().outputParts());
         }
     }
