@@ -107,7 +107,7 @@ public final class UpgradeCheck {
                 .toList();
     }
 
-    /** Returns nothing for a missing or damaged copy. The other coordinators check theirs. */
+    /** Refuses a missing or damaged copy, since this coordinator would otherwise upgrade its log while the others refuse. */
     private static List<RunRecord> readPage(RunCatalog catalog, RunCatalog.Page page, Path storeDirectory) {
         Path file = storeDirectory.resolve(BlobFiles.getPath(page.blob()));
         try {
@@ -115,13 +115,14 @@ public final class UpgradeCheck {
                     .filter(run -> page.containsRun(run.id()))
                     .toList();
         } catch (IOException | RuntimeException exception) {
-            logUncheckedPath(file, exception);
-            return List.of();
+            throw new InvalidInputException(
+                    "Cannot check whether the upgrade would lose snapshots, because the page of finished runs " + file
+                            + " is unreadable: " + exception + ". Nothing was changed. Copy that file from another "
+                            + "coordinator's data directory, and repeat the upgrade. If none has it, or the others "
+                            + "already run this release, set the environment variable " + LOST_SNAPSHOTS_VARIABLE
+                            + "=1 to skip the check",
+                    exception);
         }
-    }
-
-    private static void logUncheckedPath(Path path, Exception cause) {
-        LoggerFactory.getLogger(UpgradeCheck.class).warn("Cannot check {} for an upgrade: {}", path, cause.toString());
     }
 
     private static GraphManifest parseManifest(ClusterState state, RunRecord run) {
@@ -140,7 +141,8 @@ public final class UpgradeCheck {
                     .stream()
                     .toList();
         } catch (IOException | RuntimeException exception) {
-            logUncheckedPath(memberDirectory, exception);
+            LoggerFactory.getLogger(UpgradeCheck.class)
+                    .warn("Cannot check {} for an upgrade: {}", memberDirectory, exception.toString());
             return List.of();
         }
     }

@@ -86,14 +86,23 @@ class UpgradeCheckTest {
         applyCommand(new Command.DropSnapshot(1, 10));
         assertRefusesFinalSnapshot();
 
-        byte[] page = RunCatalog.encodePage(state.sequence(), state.runs());
-        BlobRef blob = BlobFiles.computeReference(page);
-        Path file = directory.resolve(BlobFiles.getPath(blob));
-        Files.createDirectories(file.getParent());
-        Files.write(file, page);
-        applyCommand(new Command.StoreRuns(state.sequence(), blob, Set.of(1L)));
-        assertTrue(state.runs().isEmpty());
+        storePage();
         assertRefusesFinalSnapshot();
+    }
+
+    @ParameterizedTest(name = "isMissing={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesUnreadablePage(boolean isMissing) throws IOException {
+        completeRun(CORRECTED_SETTING);
+        Path file = storePage();
+        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+        if (isMissing) {
+            Files.delete(file);
+        } else {
+            Files.write(file, new byte[] {4, 0});
+        }
+        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkSnapshots(state, directory));
+        assertTrue(error.toString().contains(file.toString()), error::toString);
     }
 
     @Test
@@ -101,6 +110,18 @@ class UpgradeCheckTest {
         completeRun("");
         applyCommand(new Command.DropSnapshot(1, 10));
         assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+    }
+
+    /** Moves run 1 out of the commit log, and returns the file of its page. */
+    private Path storePage() throws IOException {
+        byte[] page = RunCatalog.encodePage(state.sequence(), state.runs());
+        BlobRef blob = BlobFiles.computeReference(page);
+        Path file = directory.resolve(BlobFiles.getPath(blob));
+        Files.createDirectories(file.getParent());
+        Files.write(file, page);
+        applyCommand(new Command.StoreRuns(state.sequence(), blob, Set.of(1L)));
+        assertTrue(state.runs().isEmpty());
+        return file;
     }
 
     private void assertRefusesFinalSnapshot() {
