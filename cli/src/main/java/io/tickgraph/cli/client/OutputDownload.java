@@ -75,7 +75,8 @@ final class OutputDownload {
         while (true) {
             OutputStatus outputs = client.getOutputs(runId);
             String reason = outputs.reason();
-            // The last rows of an ended run may wait for disk space, which must not withhold the earlier ones.
+            // The last rows of an ended run may wait for disk space or a recomputation, which must not withhold the
+            // earlier ones.
             boolean isSealing = !outputs.ready() && reason.isEmpty();
             if (outputs.ready() || (isSealing && !requiresTicks(outputs.outputTick() + 1, lastTick))) {
                 int lastOutputTick = Math.min(lastTick, outputs.outputTick());
@@ -96,14 +97,22 @@ final class OutputDownload {
                     reason = String.valueOf(exception.getMessage());
                 }
             } else if (isSealing && System.nanoTime() - startNanos > SEALING_NOTICE_DELAY.toNanos()) {
-                reason = "The output rows after tick " + outputs.outputTick() + " are not stored yet."
-                        + " If the workers' disks are full, free space, or request only the ticks up to that one";
+                reason = describePendingRows(outputs.outputTick());
             }
             if (!reason.isEmpty() && reportedReasons.add(reason)) {
                 waitListener.accept(reason);
             }
             backoff.sleepBeforeRetry();
         }
+    }
+
+    private String describePendingRows(int outputTick) {
+        String cause = " are not stored yet. They are being recomputed if the run had a failure;"
+                + " otherwise free space if the workers' disks are full";
+        return outputTick < 0
+                ? "The output rows" + cause
+                : "The output rows after tick " + outputTick + cause + ". 'tickgraph results " + runId + " --to "
+                        + outputTick + "' does not wait for them, unless it includes the table rt";
     }
 
     /** The outputs end before a tick that has become suspect since the caller read the run's status. */

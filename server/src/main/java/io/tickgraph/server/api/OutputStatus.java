@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The output parts of a run.
  *
- * @param ready false while a part is unavailable, or the last parts of an ended run are being stored
+ * @param ready false while a part is unavailable, or the last parts of an ended run are being stored or recomputed
  * @param reason with {@code ready}, names the ticks for which it is unknown whether an earlier release has lost rows
  * @param outputTick the last tick up to which {@code parts} hold every row
  */

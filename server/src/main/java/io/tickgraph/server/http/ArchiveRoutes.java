@@ -112,10 +112,8 @@ final class ArchiveRoutes {
         }
         OutputCoverage.TickRange unsealed = OutputCoverage.findUnsealedEnd(run).orElse(null);
         if (isReady && end == null && unsealed != null && ensureRecomputation(state, run, unsealed)) {
-            // Otherwise the stored rows are served, and outputTick tells where they end.
+            // Without a reason, clients that need no tick after outputTick read the stored rows at once.
             isReady = false;
-            reason = "The run failed before it stored the output rows of the ticks " + unsealed.firstTick() + ".."
-                    + unsealed.lastTick() + ", which are being recomputed";
         }
         return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
     }

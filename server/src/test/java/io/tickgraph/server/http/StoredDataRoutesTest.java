@@ -205,7 +205,27 @@ class StoredDataRoutesTest {
     @Test
     void recomputesUnsealedRowsOfAFailedRun() throws Exception {
         long runId = storeRunWithoutLastParts(UnaryOperator.identity(), new RunChange.Fail("failed"));
+        // The first request starts the recomputation. Without a reason, a client may read the ticks up to output_tick.
+        JsonNode pending = api.assertStatus(200, "GET", "/api/v1/runs/" + runId + "/outputs");
+        assertFalse(pending.path("ready").asBoolean());
+        assertEquals("", pending.path("reason").asText());
+        assertEquals(5, pending.path("output_tick").asInt());
+        assertEquals(5, getLastPartTick(pending));
         assertHasAllRows(readOutputsAndDeleteRun(runId));
+    }
+
+    @Test
+    void repairsGapInTheOutputsOfAFailedRun() throws Exception {
+        List<BlobRef> wrongBlobs = RunSpecs.createGraphRecord(registerGraph(8)).shards();
+        long runId = storeRunWithoutLastParts(
+                UnaryOperator.identity(),
+                new RunChange.SealOutputs(6, 9, List.of()),
+                new RunChange.SealOutputs(10, LAST_TICK, wrongBlobs),
+                new RunChange.Fail("failed"));
+        JsonNode outputs = readOutputsAndDeleteRun(runId);
+        assertHasAllRows(outputs);
+        assertEquals(6, outputs.at("/parts/1/first_tick").asInt(), outputs::toString);
+        assertFalse(outputs.toString().contains(wrongBlobs.getFirst().sha256()), outputs::toString);
     }
 
     @Test
