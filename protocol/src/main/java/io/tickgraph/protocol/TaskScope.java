@@ -1,18 +1,21 @@
 package io.tickgraph.protocol;
 
 import io.tickgraph.storage.MappedFile;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The environment of a component that ends before its process does. After {@link #close}, the component's effects and
- * callbacks are dropped, so its handlers need no checks of their own.
+ * callbacks are dropped, so its handlers need no checks of their own, and its pending timers do not keep it reachable.
  */
 public final class TaskScope implements Environment {
     private final Environment parent;
     private final TaskSubmitter lanes;
     private final long runId;
+    private final Set<GuardedCallback> guardedCallbacks = new HashSet<>();
     private volatile boolean isClosed;
     private int pendingCount;
     private @Nullable Runnable onDrained;
@@ -34,6 +37,18 @@ public final class TaskScope implements Environment {
         void start(Consumer<T> onSuccess, Consumer<Throwable> onFailure);
     }
 
+    /** What the holders of a callback get instead of it. It refers neither to the scope nor, once that is closed, to the callback. */
+    private static final class GuardedCallback implements Runnable {
+        private @Nullable Runnable callback;
+
+        @Override
+        public void run() {
+            if (callback != null) {
+                callback.run();
+            }
+        }
+    }
+
     /** May be called from a task, which should then end early. */
     public boolean isClosed() {
         return isClosed;
@@ -42,6 +57,8 @@ public final class TaskScope implements Environment {
     /** Closes the scope; {@code callback} runs once no task or operation is pending. */
     public void close(Runnable callback) {
         isClosed = true;
+        guardedCallbacks.forEach(guarded -> guarded.callback = null);
+        guardedCallbacks.clear();
         if (pendingCount == 0) {
             parent.schedule(0, callback);
         } else {
@@ -58,13 +75,18 @@ public final class TaskScope implements Environment {
         }
     }
 
-    /** Returns a callback that runs {@code callback} unless the scope is closed by then. */
+    /** Returns a callback that runs {@code callback} unless the scope is closed by then. Each call takes memory until then. */
     public Runnable guardCallback(Runnable callback) {
-        return () -> {
-            if (!isClosed) {
-                callback.run();
-            }
-        };
+        var guarded = new GuardedCallback();
+        attachCallback(guarded, callback);
+        return guarded;
+    }
+
+    private void attachCallback(GuardedCallback guarded, Runnable callback) {
+        if (!isClosed) {
+            guarded.callback = callback;
+            guardedCallbacks.add(guarded);
+        }
     }
 
     private <T> void completeOperation(Consumer<T> callback, T value) {
@@ -88,7 +110,12 @@ public final class TaskScope implements Environment {
 
     @Override
     public void schedule(long delayNanos, Runnable callback) {
-        parent.schedule(delayNanos, guardCallback(callback));
+        var guarded = new GuardedCallback();
+        attachCallback(guarded, () -> {
+            guardedCallbacks.remove(guarded);
+            callback.run();
+        });
+        parent.schedule(delayNanos, guarded);
     }
 
     @Override

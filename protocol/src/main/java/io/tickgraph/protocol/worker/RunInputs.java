@@ -74,7 +74,7 @@ final class RunInputs {
         this.blobs = blobs;
         this.store = store;
         this.transfers = transfers;
-        this.onChange = onChange;
+        this.onChange = scope.guardCallback(onChange);
         backoffNanos = scope.getSettings().worker().failureBackoffNanos();
         scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
     }
@@ -145,7 +145,7 @@ final class RunInputs {
         }
         if (!needed.equals(required)) {
             required = needed;
-            blobs.requireBlobs(RunFiles.getDirectory(run.getId()), needed, scope.guardCallback(onChange));
+            blobs.requireBlobs(RunFiles.getDirectory(run.getId()), needed, onChange);
             coordinator.getPlacement().memberShards.forEach(this::paceTopologyFetch);
             snapshots.forEach(snapshot -> blobs.paceFetch(snapshot, () -> TransferPriority.URGENT));
         }
