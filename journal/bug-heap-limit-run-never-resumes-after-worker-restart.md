@@ -17,4 +17,4 @@ If idle heaps could not hold the run, its stall is the new `Stall.Resource.HEAP`
 **Test.** `ExecutorHeapLimitTest.resumesRunAfterRestartOfAWorkerWhoseShardsFitNowhereElse` in three modes of verification, `dividesShardsByTheSizeOfTheHeaps` and
 `preemptsNothingForRunThatIdleHeapsCannotHold`.
 
-**Cost.** Three numbers per status. A run that cannot fit is `PAUSED` instead of `RUNNING`, and keeps the executors that fit until another run needs their heap.
+**Cost.** Three numbers per status. A run that cannot fit is `PAUSED` instead of `RUNNING`, and keeps the executors that it has loaded until another run needs their heap.

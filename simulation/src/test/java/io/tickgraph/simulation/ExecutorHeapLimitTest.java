@@ -10,11 +10,12 @@ import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.Stall;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs of six shards on three workers, whose executors take most of the heap that a worker has for them. */
+/** Runs of six shards, by default on three workers, whose executors take most of the heap that a worker has for them. */
 class ExecutorHeapLimitTest {
     private static final int SIX_SHARD_VARIANT = 12;
     private static final Workload SAMPLED = Workload.getVariant(SIX_SHARD_VARIANT);
@@ -97,6 +98,36 @@ class ExecutorHeapLimitTest {
         }
     }
 
+    /** The heap of the only worker holds six executors, and each audit discards one of the first run. */
+    @Test
+    void completesRunWithoutStallBesideRunsThatFitOnlyInPart() {
+        try (ScriptedRun script = startRun(SAMPLED, 15, 1)) {
+            script.runUntilTick(1);
+            submitRun(script, Priority.LOW);
+            submitRun(script, Priority.LOW);
+
+            script.runUntil("the end of the first run", () -> {
+                assertEquals(Optional.empty(), script.getRun(1).lifecycle().stall());
+                return script.getRun(1).lifecycle().phase().isTerminal();
+            });
+
+            assertFalse(script.cluster.selfAuditedShards.isEmpty());
+            script.finishRuns();
+        }
+    }
+
+    /** The heap of the only worker holds four of the six executors. */
+    @Test
+    void loadsNoExecutorOfRunThatFitsOnlyInPart() {
+        try (ScriptedRun script = startRun(SAMPLED, 24, 1)) {
+            script.runUntil(
+                    "the stall", () -> script.getRun(1).lifecycle().stall().isPresent());
+            script.runFor(5 * SECOND_NANOS);
+
+            assertTrue(IntStream.range(0, 6).noneMatch(script.cluster.engine::hasOpenExecutor));
+        }
+    }
+
     private static void assertResumesAfterRestart(Workload workload, int executorPercent) {
         try (ScriptedRun script = startRun(workload, executorPercent)) {
             script.runUntilTick(5);
@@ -109,17 +140,21 @@ class ExecutorHeapLimitTest {
         }
     }
 
-    /** Each executor takes {@code executorPercent} of a worker's limit. */
     private static ScriptedRun startRun(Workload workload, int executorPercent) {
-        var script = new ScriptedRun(1, workload, 3, SimulatedCluster.AMPLE_MEMORY_BYTES);
+        return startRun(workload, executorPercent, 3);
+    }
+
+    /** Each executor takes {@code executorPercent} of a worker's limit. */
+    private static ScriptedRun startRun(Workload workload, int executorPercent, int workerCount) {
+        var script = new ScriptedRun(1, workload, workerCount, SimulatedCluster.AMPLE_MEMORY_BYTES);
         script.cluster.engine.executorHeapBytes = EXECUTOR_LIMIT_BYTES / 100 * executorPercent;
         return script;
     }
 
     private static long submitRun(ScriptedRun script, Priority priority) {
         long runId = script.cluster.commitLog.getState().nextRunId();
-        script.cluster.commitLog.applyDirectly(
-                new Command.SubmitRun("second", 0, script.cluster.workload.spec, 3, Optional.empty()));
+        script.cluster.commitLog.applyDirectly(new Command.SubmitRun(
+                "run-" + runId, 0, script.cluster.workload.spec, script.cluster.workers.size(), Optional.empty()));
         script.cluster.commitLog.applyDirectly(new Command.SetPriority(runId, priority));
         return runId;
     }

@@ -17,6 +17,11 @@ public record ExecutorLimits(int idleCount, int requiredCount, int optionalCount
         this(idleCount, requiredCount, optionalCount, false);
     }
 
+    /** Returns the limits under which the run gets no further executor. */
+    public ExecutorLimits withoutFreeHeap() {
+        return new ExecutorLimits(idleCount, 0, 0, lacksSpillSpace);
+    }
+
     public ExecutorLimits withLackOfSpillSpace(boolean value) {
         return new ExecutorLimits(idleCount, requiredCount, optionalCount, value);
     }

@@ -65,9 +65,11 @@ final class ClusterObserver {
 
     ClusterView createView(RunRecord run, Set<String> poolNames, LoadEstimate load, int nextVersion) {
         refreshAwaitedWorkers(run);
+        boolean fitsOnlyInPart = fitsHeapsOnlyInPart();
         var workers = new LinkedHashMap<String, WorkerState>();
         for (WorkerReports worker : poller.getWorkers()) {
             String name = worker.getName();
+            ExecutorLimits limits = getExecutorLimits(name);
             var replicas = new HashMap<Integer, WorkerState.ReplicaState>();
             worker.getReplicas().forEach(replica -> replicas.put(replica.shard(), describeReplica(worker, replica)));
             workers.put(
@@ -78,7 +80,7 @@ final class ClusterObserver {
                             worker.getIdentity().rack(),
                             poolNames.contains(name),
                             detector.getHealth(name),
-                            getResources(name, run.id()),
+                            getResources(name, run.id(), fitsOnlyInPart ? limits.withoutFreeHeap() : limits),
                             worker.getPlacementVersion(),
                             replicas));
         }
@@ -106,8 +108,22 @@ final class ClusterObserver {
                 describeBlobs(run));
     }
 
-    /** The one place that deducts what other runs have of a worker. */
+    /** Returns whether the heaps cannot hold all primaries. A part of them would be useless, and take the heap of other runs. */
+    private boolean fitsHeapsOnlyInPart() {
+        long possibleCount = poller.getWorkers().stream()
+                .map(WorkerReports::getName)
+                .filter(name -> detector.getHealth(name).isAvailable())
+                .mapToLong(name -> getExecutorLimits(name).requiredCount())
+                .sum();
+        return possibleCount > 0 && possibleCount < sizes.size();
+    }
+
     WorkerState.Resources getResources(String workerName, long runId) {
+        return getResources(workerName, runId, getExecutorLimits(workerName));
+    }
+
+    /** The one place that deducts what other runs have of a worker. */
+    private WorkerState.Resources getResources(String workerName, long runId, ExecutorLimits executorLimits) {
         WorkerView worker = services.directory().findWorker(workerName).orElseThrow();
         WorkerCapacity capacity = worker.capacity();
         return new WorkerState.Resources(
@@ -121,7 +137,7 @@ final class ClusterObserver {
                 poller.containsWorker(workerName)
                         && !poller.getWorker(workerName).hasStorageError(),
                 awaitedWorkerNames.contains(workerName),
-                getExecutorLimits(workerName));
+                executorLimits);
     }
 
     private ExecutorLimits getExecutorLimits(String workerName) {

@@ -206,6 +206,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     }
 
     private void applyPlacement(LocalPlacement previous) {
+        loader.updateHeapClaim();
         LocalPlacement placement = session.getPlacement();
         for (int shard = 0; shard < runners.length; shard++) {
             if (store.detectContradiction(shard, placement.getShard(shard).committed())) {
@@ -243,6 +244,7 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     private void handlePoll(Order.Poll poll) {
         session.acceptPoll(poll);
+        loader.updateHeapClaim();
         exchange.dropCommittedTicks();
         var statuses = new ArrayList<Report.ReplicaStatus>();
         var faults = new ArrayList<>(inputs.findFault().stream().toList());

@@ -1,7 +1,9 @@
 package io.tickgraph.protocol.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.worker.heap.PinnedHeap;
@@ -69,6 +71,34 @@ class PinnedHeapTest {
 
         heap.createReservation(3).addBytes(createRequest(LIMIT_BYTES / 100 * 59, 1));
         assertEquals(new ExecutorLimits(300, 40, 40), heap.computeLimits(2, size));
+    }
+
+    @Test
+    void reloadsDiscardedExecutorWhileTheLimitIsExceeded() {
+        PinnedHeap.Request request = createRequest(LIMIT_BYTES / 2, 2);
+        PinnedHeap.Reservation discarded = heap.createReservation(1);
+        assertTrue(heap.tryClaim(1, request));
+        discarded.addBytes(request);
+        heap.createReservation(1).addBytes(request);
+        heap.createReservation(2).addBytes(createRequest(LIMIT_BYTES / 4, 1));
+
+        discarded.releaseBytes();
+        heap.updateClaim(1, LIMIT_BYTES);
+
+        assertFalse(heap.tryClaim(2, createRequest(LIMIT_BYTES / 4, 2)));
+        assertEquals(2, heap.computeLimits(1, request.size()).requiredCount());
+        heap.createReservation(1).addBytes(request);
+    }
+
+    @Test
+    void keepsClaimedBytesFromOtherRunsUntilThePlacementReleasesThem() {
+        PinnedHeap.Request request = createRequest(LIMIT_BYTES / 10, 6);
+        assertTrue(heap.tryClaim(1, request));
+        assertFalse(heap.tryClaim(2, request));
+
+        heap.updateClaim(1, LIMIT_BYTES / 10 * 4);
+
+        assertTrue(heap.tryClaim(2, request));
     }
 
     private static PinnedHeap.Request createRequest(long fieldBytes, long executorCount) {

@@ -299,9 +299,13 @@ public final class LoadedShard implements AutoCloseable {
         }
     }
 
+    void releaseHeap() {
+        heap.releaseBytes();
+    }
+
     @Override
     public void close() {
-        heap.releaseBytes();
+        releaseHeap();
         closeCapture();
         executor.close();
         if (!(executor instanceof IsolatedExecutor)) {

@@ -73,10 +73,16 @@ public final class ShardLoader {
         return heap.computeExecutorLimits(processes.estimateExecutorSize());
     }
 
+    /** Keeps the heap of the executors that the placement needs, and releases the claim to any more. */
+    public void updateHeapClaim() {
+        heap.updatePinnedClaim(
+                processes.countExecutors() * processes.estimateExecutorSize().totalBytes());
+    }
+
     /** Requires {@link #hasInputs}. */
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeBytes(use) && heap.canGrantPinnedHeap(createPinnedRequest(shard));
+        boolean fits = sizeBytes <= memory.getFreeBytes(use) && heap.tryClaimPinnedHeap(createPinnedRequest(shard));
         memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
     }
@@ -94,6 +100,7 @@ public final class ShardLoader {
     void releaseShard(int shard, @Nullable LoadedShard loaded) {
         memory.addExecutorBytes(use, run.getId(), -run.spec().memoryBytes()[shard]);
         if (loaded != null) {
+            loaded.releaseHeap(); // The next load may start before the executor is closed.
             resources.closeResource(loaded);
         }
     }

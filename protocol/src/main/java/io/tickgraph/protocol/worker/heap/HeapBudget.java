@@ -33,6 +33,7 @@ public final class HeapBudget {
     }
 
     public void releaseRun(long runId) {
+        pinnedHeap.updateClaim(runId, 0);
         updateUsage(runId, 0);
         usedBytesByRun.remove(runId);
         peakSpilledBytesByRun.remove(runId);

@@ -2,18 +2,22 @@ package io.tickgraph.protocol.worker.heap;
 
 import io.tickgraph.protocol.message.ExecutorLimits;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 
 /**
  * Limits what executors keep on a worker's heap and cannot spill: their own objects. The runs share half of the heap. Beyond
- * that, a run gets up to half an equal part, and more for arrays while the other runs are small. Thread-safe.
+ * that, a run gets up to half an equal part, and more for arrays while the other runs are small.
+ *
+ * <p>A run counts with at least its claim: the bytes that it was granted and that its placement still needs. No other run can
+ * thus take the bytes of an executor that is yet to be loaded, or that was discarded and must be loaded again. Thread-safe.
  */
 public final class PinnedHeap {
     private static final long MIN_LIMIT_BYTES = 16 << 20;
 
     private final long limitBytes;
     private final Map<Long, Long> bytesByRun = new HashMap<>();
-    private long totalBytes;
+    private final Map<Long, Long> claimedBytesByRun = new HashMap<>();
 
     /** The heap of one executor. {@code arrayBytes} of it are arrays with an element per shard under dense traffic, and the rest is for fields. */
     public record ExecutorSize(long totalBytes, long arrayBytes) {}
@@ -53,7 +57,6 @@ public final class PinnedHeap {
 
         private void changeSize(long deltaBytes) {
             sizeBytes = Math.addExact(sizeBytes, deltaBytes);
-            totalBytes += deltaBytes;
             bytesByRun.merge(runId, deltaBytes, Long::sum);
             bytesByRun.remove(runId, 0L);
         }
@@ -72,17 +75,45 @@ public final class PinnedHeap {
         if (size.totalBytes() == 0) {
             return ExecutorLimits.UNLIMITED;
         }
-        long runBytes = bytesByRun.getOrDefault(runId, 0L);
-        long otherBytes = totalBytes - runBytes;
-        int runCount = bytesByRun.size() + (runBytes > 0 ? 0 : 1);
-        long guaranteedBytes = Math.max(runBytes, limitBytes / runCount / 2);
+        var otherRunIds = new HashSet<>(bytesByRun.keySet());
+        otherRunIds.addAll(claimedBytesByRun.keySet());
+        otherRunIds.remove(runId);
+        long otherBytes = otherRunIds.stream().mapToLong(this::getRunBytes).sum();
+        long guaranteedBytes = Math.max(getRunBytes(runId), limitBytes / (otherRunIds.size() + 1) / 2);
         return new ExecutorLimits(
                 countExecutorsBeside(0, size),
                 Math.max(countExecutorsBeside(otherBytes, size), countUnits(guaranteedBytes, size.totalBytes())),
                 countUnits(limitBytes - otherBytes, size.totalBytes()));
     }
 
-    synchronized boolean canGrant(long runId, Request request) {
+    /** Returns whether {@code request} can be granted, and if so raises the run's claim to all executors that it names. */
+    public synchronized boolean tryClaim(long runId, Request request) {
+        boolean isGranted = canGrant(runId, request);
+        if (isGranted) {
+            setClaim(
+                    runId,
+                    Math.max(
+                            getRunBytes(runId),
+                            request.executorCount() * request.size().totalBytes()));
+        }
+        return isGranted;
+    }
+
+    /** Sets the run's claim to what it has claimed or reserved, but at most to {@code neededBytes}. */
+    public synchronized void updateClaim(long runId, long neededBytes) {
+        setClaim(runId, Math.min(getRunBytes(runId), neededBytes));
+    }
+
+    private void setClaim(long runId, long sizeBytes) {
+        claimedBytesByRun.put(runId, sizeBytes);
+        claimedBytesByRun.remove(runId, 0L);
+    }
+
+    private long getRunBytes(long runId) {
+        return Math.max(bytesByRun.getOrDefault(runId, 0L), claimedBytesByRun.getOrDefault(runId, 0L));
+    }
+
+    private boolean canGrant(long runId, Request request) {
         ExecutorLimits limits = computeLimits(runId, request.size());
         long reservedCount =
                 bytesByRun.getOrDefault(runId, 0L) / Math.max(1, request.size().totalBytes());

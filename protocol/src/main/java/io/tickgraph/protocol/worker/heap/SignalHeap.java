@@ -127,8 +127,14 @@ public final class SignalHeap {
         return budget.getPinnedHeap().createReservation(runId);
     }
 
-    public boolean canGrantPinnedHeap(PinnedHeap.Request request) {
-        return budget.getPinnedHeap().canGrant(runId, request);
+    /** See {@link PinnedHeap#tryClaim}. */
+    public boolean tryClaimPinnedHeap(PinnedHeap.Request request) {
+        return budget.getPinnedHeap().tryClaim(runId, request);
+    }
+
+    /** See {@link PinnedHeap#updateClaim}. */
+    public void updatePinnedClaim(long neededBytes) {
+        budget.getPinnedHeap().updateClaim(runId, neededBytes);
     }
 
     /** See {@link PinnedHeap#computeLimits}. */
