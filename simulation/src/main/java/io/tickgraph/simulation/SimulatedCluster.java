@@ -106,7 +106,7 @@ final class SimulatedCluster implements AutoCloseable {
                 (host, process) -> new Worker(
                         process,
                         host.disk,
-                        engine,
+                        engine.bindToMachine(machine),
                         new WorkerSettings(
                                 process.identity,
                                 CLUSTER_ID,

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
@@ -32,6 +33,11 @@ final class TrackingEngine implements Engine {
 
     /** Selects the numbers of the programs whose every tick has a wrong first count, as after a bit flip in a parameter. */
     IntPredicate isProgramDamaged = _ -> false;
+
+    /** Is asked for each executed tick whether the CPU of the given machine computes a wrong first count. */
+    Predicate<String> isMiscalculating = _ -> false;
+
+    private final Map<Integer, String> machinesByProgram = new HashMap<>();
 
     /** Whether the next tick with output rows, on any executor, loses them. No digest or counter shows that. */
     boolean omitsNextRows;
@@ -142,6 +148,16 @@ final class TrackingEngine implements Engine {
     TrackingEngine(Engine engine, Set<Runnable> closers) {
         this.engine = engine;
         this.closers = closers;
+    }
+
+    /** Returns this engine for a worker on {@code machine}. */
+    Engine bindToMachine(String machine) {
+        return interceptCalls(Engine.class, this, (methodName, _, result) -> {
+            if (methodName.equals("loadProgram")) {
+                machinesByProgram.put(programCount, machine);
+            }
+            return result;
+        });
     }
 
     boolean hasOpenExecutor(int shard) {
@@ -270,7 +286,8 @@ final class TrackingEngine implements Engine {
                 if (output != null) {
                     return copyResult(tick, tick.digest(), tick.contributions(), output.clone());
                 }
-                if (isProgramDamaged.test(programNumber)) {
+                if (isProgramDamaged.test(programNumber)
+                        || isMiscalculating.test(machinesByProgram.getOrDefault(programNumber, ""))) {
                     return addToFirstCount(tick, 1);
                 }
                 if (omitsNextRows && tick.output().length > 0) {

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run;
 
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.GlobalsLimitException;
+import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -10,6 +11,7 @@ import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.archive.Archiver;
 import io.tickgraph.protocol.run.archive.Auditor;
 import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.health.FaultyMachines;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Coordinates one epoch of one run. All of its state is soft: a successor starts from the committed frontier and from
@@ -106,6 +109,10 @@ public final class RunCoordinator {
                 window, commitRule, run.activity().events(), this::recordVerificationEvent, scope.getNanos());
         commits = new CommitTracker(scope, window, spec.hashesPositions());
         detector = new FailureDetector(scope, run.id(), this::requestPlan);
+        FaultyMachines faultyMachines =
+                FaultyMachines.findInDiscards(run.progress().discards());
+        commitRule.setUntrustedMachines(faultyMachines.getUntrusted());
+        detector.setFaultyMachines(faultyMachines, run.submission().replicaCount());
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
         stalls = new StallMonitor(services, proposer);
         placements = new PlacementDriver(services, descriptor, proposer, window, poller, detector, stalls);
@@ -328,11 +335,17 @@ public final class RunCoordinator {
 
     private void reportFault(Report.Fault fault, String workerName) {
         String primaryName = fault.shard() < 0 ? "" : placements.getPlacement().getPrimaryName(fault.shard());
+        List<NodeIdentity> executors = Stream.of(workerName, primaryName)
+                .distinct()
+                .takeWhile(poller::containsWorker)
+                .map(name -> poller.getWorker(name).getIdentity())
+                .toList();
         proposer.reportFault(
                 fault,
                 primaryName.isEmpty() || primaryName.equals(workerName)
                         ? workerName
-                        : workerName + " and " + primaryName);
+                        : workerName + " and " + primaryName,
+                executors);
     }
 
     private void startPrimaryReplay(int shard, Runnable onDone) {

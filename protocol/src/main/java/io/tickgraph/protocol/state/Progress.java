@@ -29,13 +29,14 @@ public record Progress(
      *
      * @param faultTick equals {@code committedTick} after corrupt memory, and is negative after a pre-emption
      * @param faultShard that of an unconfirmed fault; otherwise, and before format version 4, 0
+     * @param machines as in {@link RunChange.DiscardTicks}
      */
-    public record Discard(int committedTick, int faultTick, int faultShard) {
+    public record Discard(int committedTick, int faultTick, int faultShard, List<String> machines) {
         /** Unlike -1, which earlier format versions stored, it equals no committed tick. */
         static final int PREEMPTION_TICK = -2;
 
         public Discard(int committedTick, int faultTick) {
-            this(committedTick, faultTick, 0);
+            this(committedTick, faultTick, 0, List.of());
         }
 
         /** Returns false if the cause was corrupt memory, which has no tick that must succeed in the next attempt. */

@@ -88,9 +88,17 @@ public sealed interface RunChange {
         }
     }
 
-    /** Discards the uncommitted tail, which may depend on corrupted memory, and executes it again. */
+    /**
+     * Discards the uncommitted tail, which may depend on corrupted memory, and executes it again.
+     *
+     * @param machines those of which one has miscalculated; empty if the cause is another, or the machines are unknown
+     */
     @StoredTag(1)
-    record DiscardTicks(String reason) implements RunChange {}
+    record DiscardTicks(String reason, List<String> machines) implements RunChange {
+        public DiscardTicks(String reason) {
+            this(reason, List.of());
+        }
+    }
 
     /** Fails the run for a cause that leaves its committed ticks valid. */
     @StoredTag(0x7e855869)

@@ -106,7 +106,7 @@ final class RunUpdates {
             Lifecycle failed = run.lifecycle().withFailure(fault.reason());
             return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
-        return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard()));
+        return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard(), List.of()));
     }
 
     private static boolean isRecurrence(ClusterState state, RunRecord run, RunChange.ReportFault fault) {
@@ -133,7 +133,7 @@ final class RunUpdates {
                         && (state.isBeforeVersionFour() || earlier.faultTick() == committedTick))
                 .count();
         return consecutiveCount < MAX_CONSECUTIVE_DISCARDS
-                ? discardTail(run, new Progress.Discard(committedTick, committedTick))
+                ? discardTail(run, new Progress.Discard(committedTick, committedTick, 0, discard.machines()))
                 : applyChange(
                         state,
                         run,

@@ -33,6 +33,8 @@ public final class FailureDetector {
     private final Consumer<Boolean> onChange;
     private final ImpairmentRules impairmentRules;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private FaultyMachines faultyMachines = FaultyMachines.NONE;
+    private int replicaCount;
     private double loadingTimeoutNanos;
     private double longestResponseNanos;
     private double suspicionNanos;
@@ -63,6 +65,12 @@ public final class FailureDetector {
         lastCheckNanos = environment.getNanos();
         impairmentRules = new ImpairmentRules(timing, lastCheckNanos);
         loadingTimeoutNanos = (double) timing.loadingTimeoutNanos();
+    }
+
+    /** The run's {@code replicaCount} also counts the machines that have not yet reached this coordinator. */
+    public void setFaultyMachines(FaultyMachines machines, int replicaCount) {
+        faultyMachines = machines;
+        this.replicaCount = replicaCount;
     }
 
     public WorkerHealth getHealth(String name) {
@@ -158,11 +166,19 @@ public final class FailureDetector {
             impairmentRules.shortenBackoffs();
         }
         impairmentRules.checkWorkers(subjects, isRebuilding, getTimeoutNanos(), nowNanos);
+        Set<String> untrustedMachines = faultyMachines.getUntrusted();
         for (WorkerReports worker : workers) {
             String name = worker.getName();
             Set<Impairment> impairments = impairmentRules.findImpairments(worker, nowNanos);
             if (drainedNames.contains(name)) {
                 impairments.add(Impairment.DRAINED);
+            }
+            String machine = worker.getIdentity().machine();
+            if (untrustedMachines.contains(machine)) {
+                impairments.add(Impairment.UNTRUSTED);
+                if (faultyMachines.isExcluded(machine, countMachines(workers, drainedNames))) {
+                    impairments.add(Impairment.MISCALCULATION);
+                }
             }
             if (!impairments.equals(getHealth(name).impairments())) {
                 boolean isIsolated = impairments.contains(Impairment.NETWORK);
@@ -171,6 +187,16 @@ public final class FailureDetector {
                 setHealth(name, getHealth(name).liveness(), impairments, cause);
             }
         }
+    }
+
+    private long countMachines(List<WorkerReports> workers, Collection<String> drainedNames) {
+        return Math.max(
+                replicaCount,
+                workers.stream()
+                        .filter(worker -> !drainedNames.contains(worker.getName()))
+                        .map(worker -> worker.getIdentity().machine())
+                        .distinct()
+                        .count());
     }
 
     void addWorker(String name) {

@@ -35,7 +35,11 @@ public record WorkerHealth(
         NETWORK,
         /** It cannot start or reach the process of the run's model. */
         EXECUTOR,
-        DRAINED
+        DRAINED,
+        /** It may miscalculate, so its primaries need a standby. See {@link FaultyMachines}. */
+        UNTRUSTED,
+        /** It miscalculates, and gets no executor even as a last resort. */
+        MISCALCULATION
     }
 
     public boolean isAvailable() {
@@ -54,7 +58,8 @@ public record WorkerHealth(
     public boolean isAvoided() {
         return hasImpairment(Impairment.DRAINED)
                 || hasImpairment(Impairment.DISK)
-                || hasImpairment(Impairment.EXECUTOR);
+                || hasImpairment(Impairment.EXECUTOR)
+                || hasImpairment(Impairment.MISCALCULATION);
     }
 
     public boolean isHealthy() {

@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.run.placement;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Stall;
 import java.util.Arrays;
@@ -14,6 +16,9 @@ final class FollowerRule {
 
     /** Commits wait for a standby, so it leaves a worker whose execution time exceeds the median by this factor. */
     private static final double MAX_STANDBY_SLOWNESS = 3;
+
+    /** A shortage stops releases, so it is reported only after other shards' standbys have had time to identify a faulty machine. */
+    private static final long UNTRUSTED_STALL_DELAY_NANOS = 30 * SECOND_NANOS;
 
     private final ClusterView view;
     private final Occupancy occupancy;
@@ -63,7 +68,9 @@ final class FollowerRule {
             return new Outcome(assignment.withRole(
                     followerName, needsStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE, view));
         }
-        if (verifiesAll && successor.isEmpty()) {
+        boolean isUntrusted = primary.health().hasImpairment(WorkerHealth.Impairment.UNTRUSTED)
+                && !view.hasReturnedWithin(primary, UNTRUSTED_STALL_DELAY_NANOS);
+        if ((verifiesAll || isUntrusted) && successor.isEmpty()) {
             boolean hasMachine = assignment
                     .findMember(member -> canFollow(view.getWorker(member), primary))
                     .isPresent();
@@ -169,6 +176,7 @@ final class FollowerRule {
         return worker.health().isAvailable()
                 && worker.resources().isWritable()
                 && !worker.health().hasImpairment(WorkerHealth.Impairment.EXECUTOR)
+                && !worker.health().hasImpairment(WorkerHealth.Impairment.MISCALCULATION)
                 && !(view.requirements().prefersStandbys() && worker.health().isAvoided())
                 && (view.requirements().verifiesAll()
                         || !(worker.resources().isMemoryAwaited()

@@ -160,6 +160,7 @@ public final class Occupancy {
 
     private boolean hasMemory(WorkerState worker, int shard, Predicate<ReplicaRole> isCounted) {
         if (!worker.health().isAvailable()
+                || worker.health().hasImpairment(WorkerHealth.Impairment.MISCALCULATION)
                 || (worker.health().hasImpairment(WorkerHealth.Impairment.MEMORY)
                         && !worker.getReplica(shard).hasExecutor())) {
             return false;

@@ -110,7 +110,8 @@ final class ReplicaRule {
         }
         long machineCount = view.getWorkers().stream()
                 .filter(worker -> worker.health().isAvailable()
-                        && !worker.health().hasImpairment(WorkerHealth.Impairment.DRAINED))
+                        && !worker.health().hasImpairment(WorkerHealth.Impairment.DRAINED)
+                        && !worker.health().hasImpairment(WorkerHealth.Impairment.MISCALCULATION))
                 .map(WorkerState::machine)
                 .distinct()
                 .count();

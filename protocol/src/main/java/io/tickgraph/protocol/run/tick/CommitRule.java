@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.tick;
 import io.tickgraph.storage.LogPosition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 
@@ -19,6 +20,7 @@ public final class CommitRule {
     private final boolean replaysAll;
 
     private BitSet repeatedShards = new BitSet();
+    private Set<String> untrustedMachines = Set.of();
 
     /** A tick that is durable on the required machines but not on all in-sync replicas, and since when. */
     private int delayedTick = -1;
@@ -54,6 +56,11 @@ public final class CommitRule {
         repeatedShards = shards;
     }
 
+    /** Sets the machines whose execution of a tick does not suffice for its commit. */
+    public void setUntrustedMachines(Set<String> machines) {
+        untrustedMachines = machines;
+    }
+
     /** Returns the last tick that may be committed, which is at least the committed one. */
     public int findCommittableTick(
             IntFunction<List<Confirmation>> confirmationsOfShard, int copyCount, long timeoutNanos, long nowNanos) {
@@ -70,6 +77,9 @@ public final class CommitRule {
                             replica -> replica.durable().tick());
             int positionTick =
                     replaysAll ? Math.min(durableTick, findReproducedTick(shard, confirmations)) : durableTick;
+            if (!untrustedMachines.isEmpty()) {
+                positionTick = Math.min(positionTick, findTrustedTick(shard, confirmations));
+            }
             quorumTick = window.getLastCoveredTick(shard, positionTick, quorumTick);
             if (quorumTick == committedTick) {
                 return committedTick;
@@ -86,6 +96,22 @@ public final class CommitRule {
             delayedSinceNanos = nowNanos;
         }
         return nowNanos - delayedSinceNanos > timeoutNanos ? quorumTick : Math.min(quorumTick, unanimousTick);
+    }
+
+    /**
+     * Returns the last tick of {@code shard} that is committed, or that two machines or a trusted one have executed. Roles
+     * do not matter, since a log may hold the results of a former primary.
+     */
+    private int findTrustedTick(int shard, List<Confirmation> confirmations) {
+        int tick = Math.max(
+                window.getCommitted().getPosition(shard).tick(),
+                findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
+        for (Confirmation replica : confirmations) {
+            if (!untrustedMachines.contains(replica.machine())) {
+                tick = Math.max(tick, replica.getExecutedTick());
+            }
+        }
+        return tick;
     }
 
     /** Returns the last tick of {@code shard} that two JVMs have executed, which is at least its committed one. */

@@ -2,12 +2,15 @@ package io.tickgraph.protocol.run.tick;
 
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.run.health.FaultyMachines;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
@@ -173,17 +176,61 @@ public final class RunUpdateProposer {
      */
     private Report.Fault reclassifyFault(Report.Fault fault) {
         int tick = fault.tick();
-        // With verify = "all", two machines have also executed the ticks of a commit that is in flight.
-        boolean isIndisputable =
-                (run.getSpec().verifiesAll() && run.getSpec().modelJar().isEmpty() && tick <= proposedTick)
-                        || VerifiedTicks.isIndisputable(run, tick);
-        boolean isDiscardable = run.getSpec().prefersStandbys() && fault.isDifference() && tick > proposedTick;
-        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && (isIndisputable || isDiscardable)
+        boolean isDiscardable = hasBuiltInStandbys() && fault.isDifference() && tick > proposedTick;
+        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && (isIndisputable(tick) || isDiscardable)
                 ? new Report.Fault(fault.shard(), tick, fault.cause(), Report.Fault.Kind.CORRUPTION)
                 : fault;
     }
 
+    private boolean hasBuiltInStandbys() {
+        return run.getSpec().prefersStandbys() || verifiesAllOfBuiltInModel();
+    }
+
+    private boolean verifiesAllOfBuiltInModel() {
+        return run.getSpec().verifiesAll()
+                && run.getSpec().modelJar().isEmpty()
+                && !run.getSpec().replaysAll();
+    }
+
+    /** With verify = "all", two machines have also executed the ticks of a commit that is in flight. */
+    private boolean isIndisputable(int tick) {
+        return (run.getSpec().verifiesAll() && run.getSpec().modelJar().isEmpty() && tick <= proposedTick)
+                || VerifiedTicks.isIndisputable(run, tick);
+    }
+
+    /** Returns those of {@code executors} of which one has miscalculated, or none if {@code reported} does not show that. */
+    private List<NodeIdentity> selectParties(Report.Fault reported, List<NodeIdentity> executors) {
+        if (!hasBuiltInStandbys() || (reported.kind() == Report.Fault.Kind.CORRUPTION && !reported.isDifference())) {
+            return List.of();
+        }
+        if (isIndisputable(reported.tick())) {
+            return executors.stream().limit(1).toList();
+        }
+        // A primary differs from the record of a former one, which is unknown.
+        return executors.size() == 2 ? executors : List.of();
+    }
+
+    /** Returns the discard, and adds an event for each of {@code parties} that it shows to be faulty or untrusted. */
+    private RunChange createDiscard(String reason, int tick, List<NodeIdentity> parties) {
+        List<String> machines =
+                parties.stream().map(NodeIdentity::machine).distinct().toList();
+        var discards = new ArrayList<>(run.progress().discards());
+        FaultyMachines before = FaultyMachines.findInDiscards(discards);
+        discards.add(new Progress.Discard(proposedTick, proposedTick, 0, machines));
+        FaultyMachines after = FaultyMachines.findInDiscards(discards);
+        for (NodeIdentity party : parties) {
+            after.describeChange(before, party)
+                    .ifPresent(detail -> addEvent(RunEvent.Type.CORRUPTION, -1, tick, tick, party.name(), detail));
+        }
+        return new RunChange.DiscardTicks(reason, machines);
+    }
+
     public void reportFault(Report.Fault reported, String workers) {
+        reportFault(reported, workers, List.of());
+    }
+
+    /** {@code executors} are the worker whose result or report is the fault, and then the shard's primary if it is another. */
+    public void reportFault(Report.Fault reported, String workers, List<NodeIdentity> executors) {
         if (!hasFault) {
             Report.Fault fault = reclassifyFault(reported);
             hasFault = true;
@@ -195,7 +242,7 @@ public final class RunUpdateProposer {
             addEvent(selectEventType(fault), shard, tick, tick, "", reason);
             addChange(
                     switch (fault.kind()) {
-                        case CORRUPTION -> new RunChange.DiscardTicks(reason);
+                        case CORRUPTION -> createDiscard(reason, tick, selectParties(reported, executors));
                         case UNCONFIRMED ->
                             tick > proposedTick || fault.isDifference()
                                     ? new RunChange.ReportFault(tick, reason, shard)

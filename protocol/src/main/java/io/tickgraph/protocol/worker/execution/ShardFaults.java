@@ -117,7 +117,7 @@ final class ShardFaults {
         }
         if (prefersStandbys && newFault.tick() > coordinator.getCommittedTick()) {
             // During another replay this standby could time out or yield its memory, and the tick would be committed.
-            setFault(newFault.tick(), cause, Report.Fault.Kind.CORRUPTION);
+            setFault(new Report.Fault(shard, newFault.tick(), cause, Report.Fault.Kind.CORRUPTION, true));
             return;
         }
         if (mismatch != null && mismatch.tick() == newFault.tick()) {

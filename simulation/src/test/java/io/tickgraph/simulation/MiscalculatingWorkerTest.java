@@ -1,0 +1,145 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Stall;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One machine's CPU keeps miscalculating. {@link PromiseChecker} compares every committed tick with the reference. */
+class MiscalculatingWorkerTest {
+    /** {@code signal-audit} in 5 shards, with {@code verify = "all"} unless it has the default mode. */
+    private static final int AUDIT_VARIANT = 4;
+
+    private static final Workload ONE_SHARD = Workload.getDefaultModeVariant(0);
+
+    /** On average, one in {@code tickInterval} executions after the commit of {@code lastRightTick} is wrong. */
+    @ParameterizedTest
+    @CsvSource({"false, -1, 1", "false, 20, 1", "false, 20, 5", "true, -1, 1", "true, 20, 1", "true, 20, 5"})
+    void completesRunOnTheOtherMachines(boolean verifiesAll, int lastRightTick, int tickInterval) {
+        Workload workload =
+                verifiesAll ? Workload.getVariant(AUDIT_VARIANT) : Workload.getDefaultModeVariant(AUDIT_VARIANT);
+        try (var script = startRun(workload, 3)) {
+            script.runUntilTick(lastRightTick);
+            script.cluster.engine.isMiscalculating =
+                    machine -> machine.equals("machine-1") && script.world.random.nextInt(tickInterval) == 0;
+            script.finishRuns();
+
+            assertFullyVerified(script.getRun(1));
+            assertEquals(List.of("worker-1"), listNamedWorkers(script.getRun(1), " miscalculates:"));
+        }
+    }
+
+    /** The only primary and its standby differ, and no committed tick shows which is right. */
+    @Test
+    void replacesStandbyOfAPairByAThirdMachine() {
+        int suspectedCount = 0;
+        int identifiedCount = 0;
+        for (int index = 0; index < 3; index++) {
+            try (var script = startRun(ONE_SHARD, 3)) {
+                script.cluster.engine.isMiscalculating = ("machine-" + index)::equals;
+                script.finishRuns();
+
+                assertFullyVerified(script.getRun(1));
+                suspectedCount +=
+                        listNamedWorkers(script.getRun(1), " may miscalculate:").contains("worker-" + index) ? 1 : 0;
+                identifiedCount +=
+                        listNamedWorkers(script.getRun(1), " miscalculates:").size();
+            }
+        }
+        // A faulty standby is replaced, and differs no more.
+        assertEquals(2, suspectedCount);
+        assertEquals(1, identifiedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void commitsNoTickOfUntrustedMachineAfterStandbyTimeout(int faultyIndex) {
+        try (var script = startRun(ONE_SHARD, 2)) {
+            script.cluster.engine.isMiscalculating = ("machine-" + faultyIndex)::equals;
+            script.runUntil(
+                    "three discards",
+                    () -> script.getRun(1).progress().discards().size() >= 3);
+            script.cluster.workers.get(1 - faultyIndex).blocksTask = () -> true;
+            script.runFor(60 * SECOND_NANOS);
+
+            assertEquals(-1, script.getRun(1).getCommittedTick());
+        }
+    }
+
+    @Test
+    void keepsMachineExcludedWhileAnotherIsDown() {
+        try (var script = startRun(Workload.getDefaultModeVariant(AUDIT_VARIANT), 3)) {
+            script.runUntilTick(20);
+            script.cluster.engine.isMiscalculating = "machine-1"::equals;
+            script.runUntilTick(100);
+            int discardCount = script.getRun(1).progress().discards().size();
+            script.cluster.workers.getFirst().kill();
+            for (Host coordinator : script.cluster.coordinators) {
+                coordinator.kill();
+                coordinator.start();
+            }
+            script.runUntilTick(script.cluster.workload.spec.finalTick());
+
+            assertEquals(discardCount, script.getRun(1).progress().discards().size());
+        }
+    }
+
+    /** The excluded machine gets no new replica, so one healthy machine cannot commit. */
+    @Test
+    void pausesRunUntilSecondHealthyMachineReturns() {
+        try (var script = startRun(Workload.getDefaultModeVariant(AUDIT_VARIANT), 3)) {
+            script.cluster.engine.isMiscalculating = "machine-1"::equals;
+            script.runUntilTick(20);
+            script.cluster.workers.getFirst().kill();
+            script.runFor(30 * SECOND_NANOS);
+            assertEquals(
+                    Optional.of(Stall.Resource.MACHINE),
+                    script.getRun(1).lifecycle().stall().map(Stall::resource));
+            script.cluster.workers.getFirst().start();
+            script.finishRuns();
+
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+        }
+    }
+
+    @Test
+    void failsRunOnTwoMachinesAndNamesBoth() {
+        try (var script = startRun(ONE_SHARD, 2)) {
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            script.cluster.engine.isMiscalculating = "machine-1"::equals;
+            script.runUntil("the failure", () -> script.getRun(1).lifecycle().hasFailure());
+
+            String reason = script.getRun(1).lifecycle().failure();
+            assertTrue(reason.contains("worker-0") && reason.contains("worker-1"), reason);
+            assertEquals(-1, script.getRun(1).getCommittedTick());
+        }
+    }
+
+    private static void assertFullyVerified(RunRecord run) {
+        assertEquals(RunState.COMPLETED, run.lifecycle().getState());
+        assertEquals(OptionalInt.empty(), run.lifecycle().firstSuspectTick());
+        assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
+    }
+
+    private static List<String> listNamedWorkers(RunRecord run, String verdict) {
+        return run.activity().events().stream()
+                .filter(event -> event.detail().contains(verdict))
+                .map(RunEvent::worker)
+                .toList();
+    }
+
+    private static ScriptedRun startRun(Workload workload, int machineCount) {
+        return new ScriptedRun(1, workload, machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES);
+    }
+}
