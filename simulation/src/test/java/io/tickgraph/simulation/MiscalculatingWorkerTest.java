@@ -68,8 +68,7 @@ class MiscalculatingWorkerTest {
         try (var script = startRun(ONE_SHARD, 2)) {
             script.cluster.engine.isMiscalculating = ("machine-" + faultyIndex)::equals;
             script.runUntil(
-                    "three discards",
-                    () -> script.getRun(1).progress().discards().size() >= 3);
+                    "two discards", () -> script.getRun(1).progress().discards().size() >= 2);
             script.cluster.workers.get(1 - faultyIndex).blocksTask = () -> true;
             script.runFor(60 * SECOND_NANOS);
 

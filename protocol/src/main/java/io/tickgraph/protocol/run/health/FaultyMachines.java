@@ -14,19 +14,20 @@ import java.util.Set;
  * See journal/bug-miscalculating-worker-fails-run.md.
  *
  * @param identified the machines that were the only party common to repeated differences, the latest first
- * @param pairs machines that have repeatedly differed only from each other, so that either may be the faulty one
+ * @param suspectGroups the one or two parties common to differences that have not identified a machine
  */
-public record FaultyMachines(List<String> identified, Set<Set<String>> pairs) {
+public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGroups) {
     static final FaultyMachines NONE = new FaultyMachines(List.of(), Set.of());
 
-    /** Fewer differences may be transient, and so may those that are further apart than {@link #MAX_TICK_SPAN}. */
-    private static final int DIFFERENCE_COUNT = 3;
+    private static final int SUSPICION_COUNT = 2;
+    private static final int IDENTIFICATION_COUNT = 3;
 
+    /** Differences that are further apart count as transient. */
     private static final int MAX_TICK_SPAN = 100;
 
     public static FaultyMachines findInDiscards(List<Progress.Discard> discards) {
         var identified = new ArrayList<String>();
-        var pairs = new HashSet<Set<String>>();
+        var suspectGroups = new HashSet<Set<String>>();
         var recent = new ArrayList<Progress.Discard>();
         for (Progress.Discard discard : discards) {
             if (discard.machines().isEmpty()) {
@@ -34,29 +35,36 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> pairs) {
             }
             recent.removeIf(earlier -> discard.committedTick() - earlier.committedTick() > MAX_TICK_SPAN);
             recent.add(discard);
-            if (recent.size() < DIFFERENCE_COUNT) {
-                continue;
-            }
-            var common = new ArrayList<>(discard.machines());
-            recent.forEach(earlier -> common.retainAll(earlier.machines()));
-            recent.removeFirst();
+            List<String> common = findCommonMachines(recent, IDENTIFICATION_COUNT);
+            List<String> suspects = findCommonMachines(recent, SUSPICION_COUNT);
             if (common.size() == 1) {
                 String machine = common.getFirst();
                 identified.remove(machine);
                 identified.addFirst(machine);
-                pairs.removeIf(pair -> pair.contains(machine));
+                suspectGroups.removeIf(group -> group.contains(machine));
                 recent.clear();
-            } else if (!common.isEmpty() && Collections.disjoint(common, identified)) {
-                pairs.add(Set.copyOf(common));
+            } else if (!suspects.isEmpty() && Collections.disjoint(suspects, identified)) {
+                suspectGroups.add(Set.copyOf(suspects));
             }
         }
-        return new FaultyMachines(List.copyOf(identified), Set.copyOf(pairs));
+        return new FaultyMachines(List.copyOf(identified), Set.copyOf(suspectGroups));
+    }
+
+    /** Returns the parties to each of the last {@code count} discards, or none if there are fewer. */
+    private static List<String> findCommonMachines(List<Progress.Discard> discards, int count) {
+        if (discards.size() < count) {
+            return List.of();
+        }
+        var machines = new ArrayList<>(discards.getLast().machines());
+        discards.subList(discards.size() - count, discards.size())
+                .forEach(discard -> machines.retainAll(discard.machines()));
+        return machines;
     }
 
     /** Returns the machines that must not be the only executor of a committed tick. */
     public Set<String> getUntrusted() {
         var machines = new HashSet<>(identified);
-        pairs.forEach(machines::addAll);
+        suspectGroups.forEach(machines::addAll);
         return machines;
     }
 
@@ -65,11 +73,11 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> pairs) {
         String machine = worker.machine();
         String subject = worker.name() + " on machine " + machine;
         if (identified.contains(machine) && !before.identified.contains(machine)) {
-            return Optional.of(subject + " miscalculates: it is the only party common to " + DIFFERENCE_COUNT
+            return Optional.of(subject + " miscalculates: it is the only party common to " + IDENTIFICATION_COUNT
                     + " differences. If the run has two other machines, this one executes no more of its shards");
         }
         if (getUntrusted().contains(machine) && !before.getUntrusted().contains(machine)) {
-            return Optional.of(subject + " may miscalculate: it is one of two parties to " + DIFFERENCE_COUNT
+            return Optional.of(subject + " may miscalculate: it is a party to " + SUSPICION_COUNT
                     + " differences. Its ticks are committed only after a second machine has executed them");
         }
         return Optional.empty();

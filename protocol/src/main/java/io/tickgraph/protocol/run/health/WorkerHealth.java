@@ -62,6 +62,10 @@ public record WorkerHealth(
                 || hasImpairment(Impairment.MISCALCULATION);
     }
 
+    public boolean isUntrusted() {
+        return hasImpairment(Impairment.UNTRUSTED);
+    }
+
     public boolean isHealthy() {
         return isAvailable() && !isAvoided();
     }

@@ -26,6 +26,9 @@ final class FollowerRule {
     private final Optional<Planner.Audit> audit;
     private final boolean preparesTakeovers;
 
+    /** Only a third machine can show which of two untrusted ones miscalculates, so they must not follow each other. */
+    private final boolean hasTrustedWorker;
+
     FollowerRule(ClusterView view, Occupancy occupancy, Optional<Planner.Audit> audit) {
         this.view = view;
         this.occupancy = occupancy;
@@ -35,6 +38,9 @@ final class FollowerRule {
                         .filter(worker -> worker.health().isSuspect())
                         .count()
                 <= MAX_SUSPECT_COUNT;
+        hasTrustedWorker = view.getWorkers().stream()
+                .anyMatch(worker -> !worker.health().isUntrusted()
+                        && !worker.health().hasImpairment(WorkerHealth.Impairment.DRAINED));
     }
 
     Outcome assignFollowers(ShardAssignment previous, WorkerState primary) {
@@ -68,8 +74,8 @@ final class FollowerRule {
             return new Outcome(assignment.withRole(
                     followerName, needsStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE, view));
         }
-        boolean isUntrusted = primary.health().hasImpairment(WorkerHealth.Impairment.UNTRUSTED)
-                && !view.hasReturnedWithin(primary, UNTRUSTED_STALL_DELAY_NANOS);
+        boolean isUntrusted =
+                primary.health().isUntrusted() && !view.hasReturnedWithin(primary, UNTRUSTED_STALL_DELAY_NANOS);
         if ((verifiesAll || isUntrusted) && successor.isEmpty()) {
             boolean hasMachine = assignment
                     .findMember(member -> canFollow(view.getWorker(member), primary))
@@ -177,6 +183,9 @@ final class FollowerRule {
                 && worker.resources().isWritable()
                 && !worker.health().hasImpairment(WorkerHealth.Impairment.EXECUTOR)
                 && !worker.health().hasImpairment(WorkerHealth.Impairment.MISCALCULATION)
+                && !(hasTrustedWorker
+                        && worker.health().isUntrusted()
+                        && primary.health().isUntrusted())
                 && !(view.requirements().prefersStandbys() && worker.health().isAvoided())
                 && (view.requirements().verifiesAll()
                         || !(worker.resources().isMemoryAwaited()

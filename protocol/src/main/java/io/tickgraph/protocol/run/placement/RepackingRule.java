@@ -49,6 +49,9 @@ final class RepackingRule {
     private boolean placeMissingExecutor(int shard) {
         ReplicaRole role =
                 occupancy.getAssignment(shard).findPrimary().isEmpty() ? ReplicaRole.PRIMARY : ReplicaRole.STANDBY;
+        if (role == ReplicaRole.STANDBY && !view.requirements().verifiesAll()) {
+            return false; // The standby of an untrusted primary has no reserved memory.
+        }
         List<WorkerState> candidates = healthyWorkers.stream()
                 .filter(worker -> isEligible(worker, shard, role)
                         && view.getSize(shard).memoryBytes()
@@ -120,6 +123,7 @@ final class RepackingRule {
     private boolean isEligible(WorkerState worker, int shard, ReplicaRole role) {
         ReplicaRole otherRole = role == ReplicaRole.PRIMARY ? ReplicaRole.STANDBY : ReplicaRole.PRIMARY;
         return occupancy.fitsHeap(worker, shard)
+                && !worker.health().isUntrusted()
                 && (!view.requirements().verifiesAll()
                         || occupancy
                                 .getAssignment(shard)

@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run.placement;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.api.Hashing;
-import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Submission;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -85,10 +84,7 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
 
     private double computeScore(WorkerState worker, int shard, ReplicaRole role, double maxReplicaCount) {
         boolean isMember = occupancy.getMemberShards(worker).contains(shard);
-        // Only a third machine can show which of two untrusted ones miscalculates.
-        boolean isUntrustedStandby =
-                role == ReplicaRole.STANDBY && worker.health().hasImpairment(WorkerHealth.Impairment.UNTRUSTED);
-        return (worker.health().isAvoided() || isUntrustedStandby ? 2 * LAST_RESORT_NANOS : 0)
+        return (worker.health().isAvoided() ? 2 * LAST_RESORT_NANOS : 0)
                 + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
                 + (isMember ? 0 : NEW_MEMBER_NANOS)
                 + (needsColdTakeover(worker, shard, role) ? COLD_JVM_NANOS : 0)

@@ -13,9 +13,11 @@ class FaultyMachinesTest {
     @ParameterizedTest
     @CsvSource({
         "a, 0, '', ''",
-        "ab ac, 0, '', ''",
-        "ab ac bc, 0, '', ''",
-        "a a a, 51, '', ''",
+        "ab cd, 0, '', ''",
+        "a a, 101, '', ''",
+        "ab ac, 0, '', a",
+        "ab ac bc, 0, '', ac",
+        "a a a, 51, '', a",
         "a a a, 50, a, a",
         "ab ac ba, 0, a, a",
         "ab ba ab, 0, '', ab",
@@ -24,7 +26,7 @@ class FaultyMachinesTest {
         "a a a ab ab ab, 0, a, a",
         "a a a b b b, 0, ba, ab"
     })
-    void findsPartiesCommonToThreeDifferences(
+    void findsPartiesCommonToRepeatedDifferences(
             String differences, int tickInterval, String expectedIdentified, String expectedUntrusted) {
         var discards = new ArrayList<Progress.Discard>();
         for (String parties : differences.split(" ", -1)) {
