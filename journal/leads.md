@@ -9,6 +9,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A replaced coordinator's machine may act as the leader for its first 3 s if its replacement leads.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
 - The files of deleted runs count toward a coordinator's heap limit until they are collected. A malformed chunked body gets 503 instead of 400.
+- The upgrade's check passes a snapshot whose copies are all lost, and a queued fork that awaits its first snapshot.
 - An EIO on a checkpoint is a `corruption` event.
 - A hung page fault in a mapped blob is not timed. Coordinators' disks are not monitored.
 
@@ -42,6 +43,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - In the dashboard, one run whose inputs cannot be read hides the settings of later runs from the filter.
 - `manifest.json` does not record that an earlier release may have lost a table's last rows. `--set model.name` is ignored for a jar with `class`.
 - `probability = 1` is still uncertain if the recipient's multipliers are below 1e-53.
+- `results` needs heap for one shard's output of one tick, and its disk estimate omits the file in which it sorts.
 - `check` compares the names of counters only in the final tick.
 - `run` without `--detach` waits without limit, with a message, while its submission gets 503.
 
