@@ -6,6 +6,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [An abandoned upload registered a deleted graph again](bug-abandoned-upload-restores-deleted-graph.md)
 - [`--adjacent-only` dropped edges of a small graph](bug-adjacent-only-loses-edges.md)
 - [A backfilled run starved all but the first run that it overtook](bug-backfilled-run-starves-second-run.md)
+- [With standbys, a difference that the barrier found allowed only two attempts](bug-barrier-difference-gets-two-attempts.md)
 - [`--bind` with a real address was unreachable from its own Debian host](bug-bind-on-debian-host.md)
 - [Processes listened on all interfaces on Debian](bug-binds-all-interfaces.md)
 - [A flipped bit was taken for a torn write](bug-bit-flip-truncates-commit-log.md)
@@ -39,6 +40,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A damaged start-up cache stopped a process for good](bug-damaged-startup-cache-stops-process.md)
 - [The dashboard's filter missed a number as its card showed it](bug-dashboard-filter-misses-shown-number.md)
 - [The dashboard's filter missed values below 0.001](bug-dashboard-filter-misses-small-values.md)
+- [The dashboard showed an earlier cluster's curves](bug-dashboard-shows-earlier-clusters-run.md)
+- [The dashboard showed `not measured` for a verification event](bug-dashboard-verification-not-measured.md)
 - [Python could not repeat a fork at a date after its parent's deletion](bug-date-fork-retry-needs-parent.md)
 - [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
 - [A deferred update that adds 0 failed a correct jar](bug-deferred-update-adds-zero.md)
@@ -59,8 +62,10 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A drain within one of two machines never returned](bug-drain-small-cluster.md)
 - [A drain waited for the memory of a paused run](bug-drain-waits-for-paused-run.md)
 - [A drain did not say what it waited for](bug-drain-waits-without-reason.md)
+- [Early updates kept a whole tick's rows on the heap](bug-early-updates-keep-a-tick.md)
 - [The working directory's name changed the edges](bug-enclosing-directory-as-edge-column.md)
 - [A directory above the input changed EpiHiper and SocioPatterns graphs](bug-enclosing-directory-changes-epihiper-and-sociopatterns.md)
+- [Ended runs kept their executors on the heap, and ended the worker](bug-ended-runs-keep-heap-and-end-worker.md)
 - [One EpiHiper activity became two layers, and `--skip-lines` was ignored](bug-epihiper-activity-in-two-layers.md)
 - [The main effect of an EpiHiper sweep was the peak of the initial state](bug-epihiper-sweep-main-effect-is-peak-of-s.md)
 - [Runs waited for each other's executors on the heap](bug-executors-deadlock-on-heap.md)
@@ -79,6 +84,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Read errors on one worker failed a run](bug-flaky-reads-fail-run.md)
 - [A fork's `activations` had wrong start and stop rows](bug-fork-activations-miss-start-and-stop.md)
 - [The first row of a fork's new weekly table claimed a whole week](bug-fork-added-weekly-table-miscounts-ticks.md)
+- [A fork at the tick of a stored fork differed from it](bug-fork-at-old-forks-tick-differs.md)
 - [A fork's replacement of a campaign by a stronger one missed its recipients](bug-fork-booster-misses-recipients.md)
 - [A fork changed a table's period or added dates](bug-fork-changes-table-columns.md)
 - [A fork changed a derived column's shared rows](bug-fork-derived-level-to-events.md)
@@ -92,6 +98,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [An unchanged fork of a stored epidemic run differed from it](bug-fork-of-old-epidemic-run-differs.md)
 - [An unchanged fork of a stored jar drew other values](bug-fork-of-old-jar-run-changes-draws.md)
 - [A fork of a stored jar had negative counts](bug-fork-of-old-jar-run-miscounts-groups.md)
+- [In a fork of a parent with unverified ticks, one worker still withdrew agreed ticks](bug-fork-of-unverified-parent-withdraws-agreed-ticks.md)
 - [A fork dropped overrides within a referenced file](bug-fork-override-in-file-ignored.md)
 - [A fork ignored pagerank's further iterations](bug-fork-pagerank-iterations-ignored.md)
 - [A fork recounted the cases of shared ticks](bug-fork-recounts-cases-of-shared-ticks.md)
@@ -108,6 +115,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fork gave drawn transitions other targets](bug-fork-transition-index-changes-outcome.md)
 - [A fork that changes the start of two started vaccinations is refused](bug-fork-two-edited-starts-refused.md)
 - [A fork vaccinated more people than `count`](bug-fork-vaccination-exceeds-count.md)
+- [A fork that added a jar was refused for its parent's default](bug-fork-with-jar-inherits-standby.md)
 - [A run with few large shards was admitted, and then paused for disk](bug-fragmented-disk-admits-run.md)
 - [A queued run's reason showed more unreserved memory than it needed](bug-fragmented-memory-reason.md)
 - [A full disk stopped the commit log, and so every deletion](bug-full-disk-blocks-deletion.md)
@@ -186,10 +194,13 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Rounded codes were still accepted above 2^53 or beside a leading zero](bug-long-rounded-codes-accepted.md)
 - [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)
 - [A lost page of finished runs blocked submissions](bug-lost-page-blocks-submissions.md)
+- [`/metrics` reported no quorum while a page of finished runs was unreadable](bug-lost-page-hides-metrics.md)
 - [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
 - [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
 - [Two runs of thousands of shards stalled their worker and coordinator](bug-many-shards-exhaust-heap.md)
 - [A miscalculated setup round was committed, and counted as verified](bug-miscalculated-setup-term-is-committed.md)
+- [One machine that kept miscalculating failed a run that the others could finish](bug-miscalculating-worker-fails-run.md)
+- [Without a standby, a miscalculated tick is committed (open)](bug-miscalculation-without-a-standby.md)
 - [A missing part went unnoticed in a directory or a pattern](bug-missing-part-in-directory-accepted.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
 - [A run on a nearly full disk hung after a failover or a pre-emption](bug-new-epoch-waits-for-log-headroom.md)
@@ -219,6 +230,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`--partition-by` split a value needlessly](bug-partition-by-splits-needlessly.md)
 - [A part with reordered columns had its edges reversed](bug-parts-column-order-reverses-edges.md)
 - [A run that only an idle cluster admitted waited behind any paused run](bug-paused-run-blocks-queue.md)
+- [Waiting runs of low priority paused an executing run of high priority](bug-paused-runs-take-heap-of-executing-run.md)
 - [A run was paused on disks with 1.9 times its estimate](bug-paused-with-twice-the-estimated-disk.md)
 - [An ignored column of people was not reported](bug-people-first-column-dropped-silently.md)
 - [Parts of a people table became edge files](bug-people-parts-imported-as-edges.md)
@@ -226,9 +238,11 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Pre-emptions and unrelated faults failed a correct run](bug-preemptions-count-as-corrupt-attempts.md)
 - [The Python client deadlocked on a command's stdout](bug-python-deadlocks-on-stdout.md)
 - [Python raised `OSError` for an override above 128 KiB](bug-python-long-override-raises-oserror.md)
+- [Python did not report rows that an earlier release may have lost](bug-python-omits-lost-rows-warning.md)
 - [Python raised the base exception in an outage](bug-python-outage-wrong-exception.md)
 - [`read_table` silently omitted committed ticks](bug-python-table-silently-truncated.md)
 - [`read_ticks` lacked the counters that a fork adds](bug-python-ticks-lack-fork-counters.md)
+- [Python truncated a label at NUL](bug-python-truncates-label-at-nul.md)
 - [One rack held every copy of a graph file](bug-rack-holds-all-graph-copies.md)
 - [A run on a busy cluster had all replicas in one rack](bug-rack-run-placed-in-one-rack.md)
 - [One read-only disk stopped forks and exports](bug-read-only-disk-blocks-forks.md)
@@ -239,7 +253,9 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A shard whose signals a worker refused did not pause its run with that limit](bug-refused-signals-pause-repeatedly.md)
 - [A threshold by group ended every coordinator](bug-regional-threshold-kills-coordinators.md)
 - [An oversized commit was retried forever](bug-regional-threshold-never-commits.md)
+- [A renamed sweep lost its runs to a copy with its former name](bug-renamed-sweep-loses-runs-to-copy.md)
 - [A new host name paused every run of a cluster of one machine](bug-renamed-worker-pauses-all-runs.md)
+- [The snapshot from which a repair starts marked a sampled jar's ticks](bug-repair-snapshot-marks-sampled-jar.md)
 - [The HTTP API dropped the first of two equal keys](bug-repeated-json-key-accepted.md)
 - [Repeated outages postponed a takeover without limit](bug-repeated-outages-postpone-takeover.md)
 - [A repeated vaccine was given in every tick](bug-repeated-vaccine-doses-every-tick.md)
@@ -253,9 +269,10 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Leaders that kept restarting postponed repairs](bug-restarting-leaders-postpone-repairs.md)
 - [A repeated request id returned an earlier release's results](bug-resubmission-returns-uncorrected-run.md)
 - [The stored rows of a cancelled run on full disks could not be read](bug-results-hang-after-cancel.md)
-- [`results` needs heap for the rows of a whole tick (open)](bug-results-need-heap-for-a-tick.md)
+- [`results` needed heap for the rows of a whole tick](bug-results-need-heap-for-a-tick.md)
 - [The results of an old run waited for a recomputation that could not start](bug-results-of-old-run-wait-for-recomputation.md)
 - [The first `results` after an upgrade replaced an old jar's rows](bug-results-replace-rows-of-old-jar-run.md)
+- [`results --to` of a failed run waited for rows that it did not need](bug-results-to-waits-for-recomputation.md)
 - [Reading the results of an old jar's run withdrew its ticks](bug-results-withdraw-old-jar-run.md)
 - [`verify = "replay"` continued a sampled run](bug-resume-keeps-sampled-verify.md)
 - [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
@@ -269,6 +286,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
 - [`run --output` gave up in an outage after the run](bug-run-output-exits-in-outage.md)
 - [A run's event said that it was pre-empted for itself](bug-run-preempted-for-its-own-id.md)
+- [A sample `12_3` became 123](bug-sample-label-read-as-number.md)
 - [Samples refused two documented date forms](bug-samples-refuse-documented-dates.md)
 - [A schedule's weekdays had to be lower case](bug-schedule-weekday-letter-case.md)
 - [A second execution blamed the model for a damaged graph copy](bug-second-execution-blames-model-for-graph-copy.md)
@@ -276,6 +294,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A seed of an exposed person was no case in `rt`](bug-seed-missing-from-rt.md)
 - [A later seed changed earlier ticks](bug-seed-position-changes-earlier-ticks.md)
 - [Send queues kept spilled outboxes on the heap](bug-send-queues-outside-heap-budget.md)
+- [The log of setup rounds grew quadratically with the seeds](bug-setup-log-of-count-seeds-ends-worker.md)
 - [Stopping a worker counted as a crash of the jar](bug-shutdown-counts-as-jar-crash.md)
 - [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
 - [A Slurm job ended if a coordinator failed before `bootstrap`, or if one `status` failed](bug-slurm-job-ends-before-bootstrap.md)
@@ -296,10 +315,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A coordinator could fetch the state again and again](bug-state-transfer-repeats.md)
 - [Commands exited with 0 without their output](bug-stdout-write-error-exits-zero.md)
 - [A stopped non-voter kept history in the commit log](bug-stopped-non-voter-pauses-run.md)
+- [A stored run of a jar failed after the upgrade](bug-stored-jar-meets-new-call-rules.md)
 - [A run waited without a reason for a primary on a hung disk](bug-stranded-primary.md)
 - [A copy of a part doubled its edges](bug-stray-part-doubles-edges.md)
 - [Stray quotes still joined rows that had spaces](bug-stray-quotes-drop-rows-with-spaces.md)
 - [Two stray quotes dropped the rows between them](bug-stray-quotes-join-rows.md)
+- [Differences were from the wrong point of the baseline's grid](bug-sweep-baseline-with-grid.md)
 - [A sweep could not resume after a fork's parent was deleted](bug-sweep-blocked-after-parent-deletion.md)
 - [A sweep's charts invented and omitted ticks](bug-sweep-chart-pads-with-zero.md)
 - [`--delete-runs` deleted a graph that a user had stored with `run`](bug-sweep-deletes-graph-of-later-run.md)
@@ -315,6 +336,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A sweep took a full disk for an outage](bug-sweep-waits-on-full-disk.md)
 - [A table that one fork removed and the next added again had a gap](bug-table-added-again-has-gap.md)
 - [A threshold sweep refused a valid fork](bug-threshold-sweep-refuses-valid-fork.md)
+- [A certain infection with a tiny multiplier infected nobody](bug-tiny-strength-infects-nobody.md)
 - [A write that lacked only its last byte could keep a member from starting](bug-torn-checksum-byte-stops-member.md)
 - [Trimming left all copies in one rack](bug-trimming-leaves-one-rack.md)
 - [A truncated part among several SNAP files was accepted](bug-truncated-part-accepted.md)
@@ -335,6 +357,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
 - [The advice of a refused upgrade failed for a pre-empted jar](bug-upgrade-advice-for-preempted-jar.md)
 - [The upgrade check missed most reasons for which a jar's run cannot continue](bug-upgrade-check-misses-jar-rules.md)
+- [A coordinator without a page upgraded while the others refused](bug-upgrade-check-skips-missing-page.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
 - [An upgrade dropped the rows of a jar's run although one coordinator refused it](bug-upgrade-of-old-jar-run-drops-rows.md)
 - [A JVM that could not start made a valid jar invalid](bug-validator-start-blames-model.md)
@@ -343,5 +366,6 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`verify` rejects an earlier download of a fork's new weekly table (intended)](bug-verify-fails-earlier-fork-with-added-table.md)
 - [`verify` rejected an earlier state file with a percent sign](bug-verify-fails-old-results-with-percent-ids.md)
 - [`verify` passed a directory that had lost a state file](bug-verify-passes-without-state-file.md)
+- [A wait followed another run after a restoration](bug-wait-follows-reused-run-id.md)
 - [A wake scale saw the result of an early update](bug-wake-scale-after-early-update.md)
 - [`--weight-scale` was ignored without a weight column](bug-weight-scale-ignored.md)

@@ -18,6 +18,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - Pausing the primary of a dense heavy shard stopped commits for 8 to 29 s despite a standby. Seen on shared cores.
 - New capacity stops the commits of a run without standbys for up to 10 s while they replay. Seen.
 - A slow worker or link with only standbys sets the rate of commits, since only primaries are measured. Seen once, but not in the simulation.
+- A faulty machine that causes only model exceptions or wrong signal totals is not identified, and other runs do not inherit its exclusion.
+  It gets no new replicas either, so a run on three machines may keep two copies.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.
 - On one machine with two workers, stopping the one that has all replicas costs a recomputation. Seen.
 - With a heap of 160 MiB, far below the default, a dense run ended a worker. Seen once; the cause is unknown.

@@ -1,5 +1,6 @@
 package io.tickgraph.simulation;
 
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -40,6 +41,18 @@ class MiscalculationTest {
                 assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
                 assertEquals(1, run.progress().discards().size());
             }
+        }
+    }
+
+    @Test
+    void commitsNoMiscalculatedTickWithoutAStandby() {
+        try (var script = new ScriptedRun(
+                0, Workload.getDefaultModeVariant(AUDIT_VARIANT), 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.runUntilTick(20);
+            script.cluster.engine.miscalculation = TrackingEngine.Miscalculation.COUNT;
+            script.cluster.engine.miscalculatingShard = 0;
+
+            expectFailure(AssertionError.class, "differs from the reference", script::finishRuns);
         }
     }
 
