@@ -27,6 +27,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
   One dense run of 4,096 shards may fill a heap below 1.5 GiB.
 - Runs that lack heap alternate between `PAUSED` and `QUEUED` while another executes. Seen.
 - A refused inbox demands 12 times its size in the planner and 8 times on the worker, so a tick between those limits may pause in vain.
+- After a worker is lost and its shards do not all fit into the other heaps, none is rebuilt until all fit.
 - Standbys yield in vain if fragmentation, or other runs' primaries on the heap, keep a run paused. They also gather on some workers.
 - After a failover, one further tick is released beside the committed, unsealed rows.
 - No command cancels a recomputation. A stall that a faulty disk causes can pre-empt a run that exceeds its reservation.

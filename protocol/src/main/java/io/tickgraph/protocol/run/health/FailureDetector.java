@@ -4,6 +4,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.HealthTiming;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
+import io.tickgraph.protocol.state.FaultyMachines;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.health;
 
+import io.tickgraph.protocol.state.FaultyMachines;
 import java.util.OptionalLong;
 import java.util.Set;
 

@@ -1,8 +1,7 @@
-package io.tickgraph.protocol.run.health;
+package io.tickgraph.protocol.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.protocol.state.Progress;
 import java.util.ArrayList;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;

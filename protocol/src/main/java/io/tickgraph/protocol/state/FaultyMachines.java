@@ -1,7 +1,6 @@
-package io.tickgraph.protocol.run.health;
+package io.tickgraph.protocol.state;
 
 import io.tickgraph.protocol.NodeIdentity;
-import io.tickgraph.protocol.state.Progress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,7 +16,7 @@ import java.util.Set;
  * @param suspectGroups the one or two parties common to differences that have not identified a machine
  */
 public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGroups) {
-    static final FaultyMachines NONE = new FaultyMachines(List.of(), Set.of());
+    public static final FaultyMachines NONE = new FaultyMachines(List.of(), Set.of());
 
     private static final int SUSPICION_COUNT = 2;
     private static final int IDENTIFICATION_COUNT = 3;
@@ -84,7 +83,7 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGr
     }
 
     /** Returns whether {@code machine} gets no executor. Two of the run's {@code machineCount} machines always remain. */
-    boolean isExcluded(String machine, long machineCount) {
+    public boolean isExcluded(String machine, long machineCount) {
         return identified.contains(machine) && identified.indexOf(machine) < machineCount - 2;
     }
 }
