@@ -8,7 +8,7 @@ erased and started again, once each way:
 | Other load | Cores of the workers together | Until both runs commit | CPU time of the workers |
 |---|--:|--:|--:|
 | None | 2.5 | 31 s | 78 s |
-| Five busy sessions | 0.6 | Over 250 s, with 50% and 90% recomputed; not awaited | Over 149 s |
+| Five groups of busy processes | 0.6 | Over 250 s, with 50% and 90% recomputed; not awaited | Over 149 s |
 
 The second loss came later in the runs, so it had more ticks to recompute.
 

@@ -1,4 +1,4 @@
-# A current coordinator deleted the only current log
+# A current coordinator deleted the only current log (open in part)
 
 **Found by** the independent test of the commit log, by a model. [coordinator-membership.md](coordinator-membership.md) listed it as a limit.
 

@@ -167,7 +167,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A fault test waited for a pause that a snapshot made unnecessary](bug-kill-at-snapshot-tick-skips-pause.md)
 - [`cluster start` could create a second commit log](bug-killed-first-start-creates-second-log.md)
 - [A local run that was killed during its cleanup could not be repeated](bug-killed-local-run-cleanup-blocks-repetition.md)
-- [A current coordinator deleted the only current log](bug-known-k1-two-outdated-coordinators.md)
+- [A current coordinator deleted the only current log (open in part)](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
 - [Output rows ended the worker](bug-known-k12-output-rows-end-worker.md)
 - [Commands executed a stranger's jar unasked](bug-known-k19-verify-executes-jar.md)
@@ -193,6 +193,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Rows with a localized spreadsheet error were dropped as comments](bug-localized-error-row-dropped.md)
 - [Rounded codes were still accepted above 2^53 or beside a leading zero](bug-long-rounded-codes-accepted.md)
 - [One unreadable page of finished runs stopped all repairs](bug-lost-catalog-page.md)
+- [A lost page of finished runs still blocked `run`](bug-lost-page-blocks-run-command.md)
 - [A lost page of finished runs blocked submissions](bug-lost-page-blocks-submissions.md)
 - [`/metrics` reported no quorum while a page of finished runs was unreadable](bug-lost-page-hides-metrics.md)
 - [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
