@@ -155,6 +155,17 @@ class HistoryChecker:
             executing_id = run["parent_run_id"] if verified_tick < run["fork_tick"] else run_id
             is_expected = self._is_announced(executing_id, verified_tick + 1)
         self._check_condition("verified_tick follows `verify`", is_expected, (evidence, verified_tick))
+        is_bounded = verified_tick <= self._find_max_verified_tick(run)
+        self._check_condition("verified_tick excludes ticks executed once", is_bounded, (evidence, verified_tick))
+
+    def _find_max_verified_tick(self, run: Record) -> int:
+        """An announced range of commits after one execution has at least one such tick, at the latest its last."""
+        events = [event for event in self.last_events.get(run["run_id"], []) if event["type"] == "verification"]
+        last_ticks: list[int] = [event["from_tick"] - 1 for event in events[1:]] + [run["final_tick"]]
+        for event, last_tick in zip(events, last_ticks, strict=False):
+            if "after one execution" in event["detail"]:
+                return last_tick - 1
+        return last_ticks[-1]
 
     def _is_announced(self, run_id: int, tick: int) -> bool:
         """Returns whether the run's events put `tick` among the commits after one execution, or have dropped it."""

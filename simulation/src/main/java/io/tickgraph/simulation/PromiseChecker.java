@@ -268,7 +268,10 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             int tick = summary.tick();
             boolean isExpected = summary.digest() == workload.expectedDigests.get(tick)
                     && Arrays.equals(summary.counters(), workload.expectedCounters.get(tick));
-            if (hasMiscalculation && run.isInternal() && !isExpected) {
+            boolean isInjectedError = engine.miscalculation == TrackingEngine.Miscalculation.DIGEST
+                    ? summary.digest() != workload.expectedDigests.get(tick)
+                    : !isExpected;
+            if (hasMiscalculation && run.isInternal() && isInjectedError) {
                 world.recordPath("observed: wrong recomputation", run.id());
                 wrongRecomputationIds.add(run.id());
                 return;

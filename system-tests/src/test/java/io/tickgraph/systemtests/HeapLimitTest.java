@@ -164,10 +164,8 @@ class HeapLimitTest extends SystemTestBase {
         assertEquals(pauseCount, pauses.size());
         // A loaded worker may cause an earlier pause, which has no second event if only its reason changes.
         assertTrue(
-                pauses.stream()
-                                .filter(event -> event.detail().contains("of heap for signals"))
-                                .count()
-                        <= 1,
+                pauses.subList(0, pauses.size() - 1).stream()
+                        .noneMatch(event -> event.detail().contains("of heap for signals")),
                 pauses::toString);
     }
 

@@ -142,7 +142,7 @@ class StoredDataRoutesTest {
             JsonNode outputs = api.assertStatus(200, "GET", "/api/v1/runs/" + runId + "/outputs");
             assertFalse(outputs.path("ready").asBoolean(), outputs::toString);
             assertTrue(
-                    outputs.path("reason").asText().contains("do not cover each of the ticks 0.."), outputs::toString);
+                    outputs.path("reason").asText().contains("do not cover each of the ticks 0..3"), outputs::toString);
             api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
         } finally {
             applyCommand(new Command.SetDrained("worker", false));
