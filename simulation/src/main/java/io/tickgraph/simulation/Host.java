@@ -14,6 +14,10 @@ final class Host {
     double computeSlowness = 1;
 
     double diskSlowness = 1;
+
+    /** The time for which each log record occupies a link to this host. */
+    long nanosPerReceivedRecord;
+
     long wallClockOffsetMillis;
     boolean cannotStartExecutors;
 

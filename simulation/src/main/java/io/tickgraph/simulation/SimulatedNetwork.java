@@ -81,6 +81,9 @@ final class SimulatedNetwork {
         int batchBytes = countBatchBytes(message);
         sentBatchBytes += batchBytes;
         arrivals[priority] += batchBytes * nanosPerBatchByte;
+        if (message instanceof PeerMessage.Records records) {
+            arrivals[priority] += records.records().size() * receiver.nanosPerReceivedRecord;
+        }
         world.queue.schedule(
                 world.drawChance(delayProbability)
                         ? world.drawNanos(5, 5000)

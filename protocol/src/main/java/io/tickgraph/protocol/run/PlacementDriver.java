@@ -12,6 +12,7 @@ import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.Planner;
 import io.tickgraph.protocol.run.placement.ShardSize;
+import io.tickgraph.protocol.run.placement.StandbyMonitor;
 import io.tickgraph.protocol.run.tick.Routing;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
@@ -38,6 +39,7 @@ final class PlacementDriver {
     private final StallMonitor stalls;
     private final StrandedPrimaries strandedPrimaries = new StrandedPrimaries();
     private final EvacuationMonitor evacuations = new EvacuationMonitor();
+    private final StandbyMonitor standbys = new StandbyMonitor();
     private Optional<Round> lastRound = Optional.empty();
     private long nextMaintenanceNanos;
     private long nextExhaustiveNanos;
@@ -101,6 +103,7 @@ final class PlacementDriver {
 
     void forgetSpeed(String workerName) {
         loads.forgetSpeed(workerName);
+        standbys.forgetSpeed(workerName);
     }
 
     /** Returns the inputs of the next plan, unless the workers have yet to say what they hold. */
@@ -138,7 +141,11 @@ final class PlacementDriver {
         poller.getWorkers().stream()
                 .filter(worker -> isAvailable(worker.getName()))
                 .forEach(worker -> worker.getReplicas().forEach(loads::recordRefusedSignals));
-        ClusterView view = observer.createView(run, pool.getNames(), loads.getEstimate(), publisher.getVersion() + 1);
+        ClusterView view = observer.createView(
+                run,
+                pool.getNames(),
+                loads.getEstimate().withSlowStandbys(standbys.getSlowWorkerNames()),
+                publisher.getVersion() + 1);
         return Optional.of(new Request(
                 view,
                 lastRound.isEmpty() ? Planner.adoptReplicas(view, activity::getInheritedPrimaryName) : getPlacement(),
@@ -173,6 +180,9 @@ final class PlacementDriver {
         if (nowNanos - nextMaintenanceNanos >= 0) {
             nextMaintenanceNanos = nowNanos + view.timing().maintenanceIntervalNanos();
             pool.adjustPool(plan, strandedPrimaries.hasStrandedPrimary());
+            if (view.requirements().prefersStandbys()) {
+                standbys.recordPlacement(view, plan.placement(), window.computeMeanTickNanos());
+            }
         }
     }
 

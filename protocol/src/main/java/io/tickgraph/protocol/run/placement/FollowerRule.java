@@ -6,16 +6,15 @@ import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Stall;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides which members beside the primary and its successor run an executor: a standby, a candidate or an auditor. */
 final class FollowerRule {
     /** If more workers are suspect at once, the likely cause is the coordinator or its network. */
     private static final int MAX_SUSPECT_COUNT = 2;
-
-    /** Commits wait for a standby, so it leaves a worker whose execution time exceeds the median by this factor. */
-    private static final double MAX_STANDBY_SLOWNESS = 3;
 
     /** A shortage stops releases, so it is reported only after other shards' standbys have had time to identify a faulty machine. */
     private static final long UNTRUSTED_STALL_DELAY_NANOS = 30 * SECOND_NANOS;
@@ -50,33 +49,34 @@ final class FollowerRule {
         boolean executesTwice = view.requirements().executesTwice();
         boolean needsStandby = executesTwice || view.getSize(shard).isHeavy();
         boolean needsCandidate = primary.health().isSuspect() && preparesTakeovers && successor.isEmpty();
-        Optional<WorkerState> follower = Optional.empty();
+        List<String> followerNames = List.of();
         if (needsStandby || needsCandidate) {
             // The run waits for the replays of primaries, with which restoring a standby would compete.
             boolean mayStart =
                     successor.filter(member -> replacesStandby(member, primary)).isEmpty()
                             && (executesTwice || !view.isRebuilding(primary, shard));
-            follower = findRunningFollower(previous, primary)
+            followerNames = findRunningFollower(previous, primary, _ -> true)
                     .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty())
-                    .map(worker -> mayStart ? replaceSlowStandby(previous, primary, worker) : worker);
+                    .stream()
+                    .flatMap(worker -> mayStart ? replaceSlowStandby(previous, primary, worker) : Stream.of(worker))
+                    .map(WorkerState::name)
+                    .toList();
         }
         ShardAssignment assignment = previous;
-        String followerName = follower.map(WorkerState::name).orElse("");
         for (ShardMember member : previous.members()) {
             if (member.role() != ReplicaRole.PRIMARY
                     && !member.equals(successor.orElse(null))
-                    && !member.workerName().equals(followerName)) {
+                    && !followerNames.contains(member.workerName())) {
                 assignment =
                         assignment.withRole(member.workerName(), selectRemainingRole(member, shard, primary), view);
             }
         }
-        if (follower.isPresent()) {
-            return new Outcome(assignment.withRole(
-                    followerName, needsStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE, view));
+        for (String name : followerNames) {
+            assignment = assignment.withRole(name, needsStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE, view);
         }
         boolean isUntrusted =
                 primary.health().isUntrusted() && !view.hasReturnedWithin(primary, UNTRUSTED_STALL_DELAY_NANOS);
-        if ((verifiesAll || isUntrusted) && successor.isEmpty()) {
+        if (followerNames.isEmpty() && (verifiesAll || isUntrusted) && successor.isEmpty()) {
             boolean hasMachine = assignment
                     .findMember(member -> canFollow(view.getWorker(member), primary))
                     .isPresent();
@@ -91,24 +91,31 @@ final class FollowerRule {
                 || !view.getWorker(successor).machine().equals(primary.machine());
     }
 
-    private WorkerState replaceSlowStandby(ShardAssignment assignment, WorkerState primary, WorkerState standby) {
+    /** A slow standby stays until its replacement has reached it, so that no tick is committed after one execution. */
+    private Stream<WorkerState> replaceSlowStandby(
+            ShardAssignment assignment, WorkerState primary, WorkerState standby) {
         if (!view.requirements().prefersStandbys() || !isSlow(standby)) {
-            return standby;
+            return Stream.of(standby);
         }
         int shard = assignment.shard();
-        return score.selectWorker(
+        return findRunningFollower(assignment, primary, worker -> !isSlow(worker))
+                .or(() -> score.selectWorker(
                         assignment.members().stream().map(view::getWorker),
                         shard,
                         ReplicaRole.STANDBY,
                         worker -> !isSlow(worker)
                                 && canFollow(worker, primary)
                                 && view.isInSync(worker, shard)
-                                && occupancy.hasSpareMemory(worker, shard))
-                .orElse(standby);
+                                && occupancy.hasSpareMemory(worker, shard)))
+                .map(replacement -> replacement.getReplica(shard).executorTick()
+                                >= standby.getReplica(shard).executorTick()
+                        ? Stream.of(replacement)
+                        : Stream.of(standby, replacement))
+                .orElseGet(() -> Stream.of(standby));
     }
 
     private boolean isSlow(WorkerState worker) {
-        return view.load().getSpeed(worker.name()).slowness() > MAX_STANDBY_SLOWNESS;
+        return view.load().isTooSlowForStandbys(worker.name());
     }
 
     private ReplicaRole selectRemainingRole(ShardMember member, int shard, WorkerState primary) {
@@ -129,10 +136,12 @@ final class FollowerRule {
         return isAuditor ? ReplicaRole.AUDITOR : ReplicaRole.STORAGE;
     }
 
-    private Optional<WorkerState> findRunningFollower(ShardAssignment assignment, WorkerState primary) {
+    private Optional<WorkerState> findRunningFollower(
+            ShardAssignment assignment, WorkerState primary, Predicate<WorkerState> isEligible) {
         return assignment.members().stream()
                 .filter(member -> member.role() == ReplicaRole.STANDBY || member.role() == ReplicaRole.CANDIDATE)
                 .map(view::getWorker)
+                .filter(isEligible)
                 .filter(worker -> canFollow(worker, primary) && !mustYieldMemory(worker, assignment.shard()))
                 .max(Comparator.comparingInt(
                         worker -> worker.getReplica(assignment.shard()).executorTick()));

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.placement;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The measured cost of the shards and speed of the workers.
@@ -11,9 +12,18 @@ import java.util.Map;
  * @param heapBytes the heap that each shard's executor needs if it keeps the traffic of its last tick
  * @param fixedNanos the part of a tick that no placement changes: the transit of releases, reports and frames
  * @param exchangeNanos the CPU time of a tick's frames on a worker of the median speed
+ * @param slowStandbyNames the workers that {@link StandbyMonitor} has found to be slow
  */
 public record LoadEstimate(
-        double[] shardNanos, long[] heapBytes, Map<String, Speed> speeds, double fixedNanos, double exchangeNanos) {
+        double[] shardNanos,
+        long[] heapBytes,
+        Map<String, Speed> speeds,
+        double fixedNanos,
+        double exchangeNanos,
+        Set<String> slowStandbyNames) {
+    /** Commits wait for a standby, so it leaves a worker whose execution time exceeds the others' by this factor. */
+    static final double MAX_STANDBY_SLOWNESS = 3;
+
     /** The part of a shard's work that runs on the worker's event loop, however many cores are idle. */
     private static final double SERIAL_FRACTION = 0.05;
 
@@ -31,6 +41,19 @@ public record LoadEstimate(
         static final Speed UNMEASURED = new Speed(1, 0, Long.MAX_VALUE);
     }
 
+    public LoadEstimate(
+            double[] shardNanos, long[] heapBytes, Map<String, Speed> speeds, double fixedNanos, double exchangeNanos) {
+        this(shardNanos, heapBytes, speeds, fixedNanos, exchangeNanos, Set.of());
+    }
+
+    public LoadEstimate withSlowStandbys(Set<String> workerNames) {
+        return new LoadEstimate(shardNanos, heapBytes, speeds, fixedNanos, exchangeNanos, workerNames);
+    }
+
+    boolean isTooSlowForStandbys(String workerName) {
+        return getSpeed(workerName).slowness() > MAX_STANDBY_SLOWNESS || slowStandbyNames.contains(workerName);
+    }
+
     public long getHeapBytes(int shard) {
         return heapBytes[shard];
     }
@@ -43,7 +66,7 @@ public record LoadEstimate(
     LoadEstimate withoutSpeed(String workerName) {
         var remainingSpeeds = new HashMap<>(speeds);
         remainingSpeeds.remove(workerName);
-        return new LoadEstimate(shardNanos, heapBytes, remainingSpeeds, fixedNanos, exchangeNanos);
+        return new LoadEstimate(shardNanos, heapBytes, remainingSpeeds, fixedNanos, exchangeNanos, slowStandbyNames);
     }
 
     Speed getSpeed(String workerName) {

@@ -76,6 +76,14 @@ public final class TickWindow {
         return lastTickLogBytes;
     }
 
+    /** Returns the mean time from release to barrier of the uncommitted ticks, or 0 if there are none. */
+    public double computeMeanTickNanos() {
+        return ticks.stream()
+                .mapToLong(tick -> tick.timings().sumExecutionNanos())
+                .average()
+                .orElse(0);
+    }
+
     List<CompletedTick> getTicks() {
         return ticks;
     }
