@@ -42,7 +42,7 @@ two runs cannot overcommit a machine for long. Three things that used spare memo
 - Migrations for balance still need spare memory or the shard's standby. That costs only speed.
 
 **Slow workers.** Primaries leave a slow worker, but its standbys would have set the rate of commits. They move to another member at three
-times the median execution time.
+times the median execution time. A worker without primaries [needs its own measurement](bug-slow-standby-sets-commit-rate.md).
 
 **Compatibility.** The mode is part of the stored scenario, and no digest depends on it. Format versions 1 to 3 stored `"sampled"` whether or not
 the user chose it, so their runs keep it and their forks get the default. The manifests of new results say `"standby"`, also after a local run,
