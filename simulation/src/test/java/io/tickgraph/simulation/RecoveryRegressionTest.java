@@ -9,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.RunFiles;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -82,14 +84,30 @@ class RecoveryRegressionTest {
     void refetchesSnapshotDamagedAfterVerification(long seed) {
         try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(SNAPSHOT_TICK + 10);
-            script.damageBlobsOnTwoWorkers(script.getRun(1)
+            List<BlobRef> blobs = script.getRun(1)
                     .archive()
                     .findSnapshot(SNAPSHOT_TICK)
                     .orElseThrow()
-                    .shards());
+                    .shards();
+            List<String> intactCopies = readCopies(script, blobs);
+            script.damageBlobsOnTwoWorkers(blobs);
             assertFalse(script.getRun(script.forkRun(SNAPSHOT_TICK)).isAwaitingSnapshot());
             script.finishRuns();
+            // A replica that first gets a peer's checkpoint never reads its own copy, which awaits the scrubber.
+            long damagedCount = readCopies(script, blobs).stream()
+                    .filter(copy -> !intactCopies.contains(copy))
+                    .count();
+            assertTrue(damagedCount < 2L * blobs.size(), "No damaged copy was fetched again");
         }
+    }
+
+    /** Returns the hexadecimal content of each worker's copy of each of {@code blobs}. */
+    private static List<String> readCopies(ScriptedRun script, List<BlobRef> blobs) {
+        return script.cluster.workers.stream()
+                .flatMap(worker -> blobs.stream()
+                        .map(blob -> worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob))))
+                .map(inode -> inode == null ? "" : HexFormat.of().formatHex(inode.content, 0, inode.sizeBytes))
+                .toList();
     }
 
     /** The durability oracle fails the test if the restarted worker reports the unsynced records as durable. */
