@@ -12,6 +12,7 @@ refused. Only the release that computed the run can reproduce the state.
 - After the upgrade, no such snapshot of an earlier release's run, or of its forks, is evicted. It is repaired to three copies like any blob, and a drain waits for it.
 - The upgrade is now refused if one was evicted or dropped before, in the commit log or in a page of finished runs. The message names the runs and ticks, and
   `export` under the earlier release stores them again. An environment variable accepts the loss, because the disks may have no room for them all.
+- It is also refused for [a queued fork's first snapshot, and on a local cluster for one without a copy](bug-upgrade-check-misses-needed-snapshots.md).
 
 Two cases remain. A snapshot whose three copies are all destroyed after the upgrade is gone. And a tick that never had a kept snapshot cannot be exported, which
 includes those of automatic snapshots, a cache that is still evicted.

@@ -140,12 +140,16 @@ final class LocalLauncher implements AutoCloseable {
                         && launchedNames.contains(process.name())
                         && Files.exists(configFile))
                 .toList();
+        List<Path> dataDirectories = layout.listProcesses(directory).stream()
+                .map(LocalProcess::getDataDirectory)
+                .toList();
         int refusalCount = 0;
         for (LocalProcess coordinator : coordinators) {
             try {
                 UpgradeCheck.checkDataDirectory(
                         coordinator.getDataDirectory(),
-                        ClusterConfig.readFile(configFile).credentials().clusterId());
+                        ClusterConfig.readFile(configFile).credentials().clusterId(),
+                        dataDirectories);
             } catch (InvalidInputException refusal) {
                 if (2 * ++refusalCount >= coordinators.size()) {
                     throw new InvalidInputException(coordinator.name() + ": " + refusal.getMessage());

@@ -4,6 +4,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.RunCatalog;
@@ -12,6 +13,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.raft.StoredState;
 import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,23 @@ public final class UpgradeCheck {
 
     /** Must precede the start of the commit log, after which the earlier release cannot open it. */
     public static void checkDataDirectory(Path dataDirectory, long clusterId) throws IOException {
+        checkDataDirectory(dataDirectory, clusterId, _ -> true);
+    }
+
+    /** Also refuses a snapshot with a blob that is in none of {@code allDataDirectories}, those of the cluster's processes. */
+    public static void checkDataDirectory(Path dataDirectory, long clusterId, List<Path> allDataDirectories)
+            throws IOException {
+        checkDataDirectory(dataDirectory, clusterId, blob -> hasCopy(blob, allDataDirectories));
+    }
+
+    static boolean hasCopy(BlobRef blob, List<Path> dataDirectories) {
+        return dataDirectories.stream()
+                .map(directory -> DataDirectory.getStorePath(directory).resolve(BlobFiles.getPath(blob)))
+                .anyMatch(file -> !Files.notExists(file));
+    }
+
+    private static void checkDataDirectory(Path dataDirectory, long clusterId, Predicate<BlobRef> hasCopy)
+            throws IOException {
         Path commitLogDirectory = DataDirectory.getCommitLogPath(dataDirectory);
         if (!Files.isDirectory(commitLogDirectory)) {
             return;
@@ -43,7 +63,7 @@ public final class UpgradeCheck {
                 for (ClusterState state : readEarlierState(directory, clusterId)) {
                     checkState(state);
                     if (!"1".equals(System.getenv(LOST_SNAPSHOTS_VARIABLE))) {
-                        checkSnapshots(state, DataDirectory.getStorePath(dataDirectory));
+                        checkSnapshots(state, DataDirectory.getStorePath(dataDirectory), hasCopy);
                     }
                 }
             }
@@ -57,7 +77,7 @@ public final class UpgradeCheck {
                     && !run.lifecycle().hasFailure()
                     && run.lifecycle().recomputesOutputs()
                     && run.getOutputTick() < run.getCommittedTick()
-                    && usesCorrectedRule(state, run)) {
+                    && usesCorrectedRule(state, run, run.getOutputTick(), run.getCommittedTick())) {
                 runIds.add(run.id());
             }
         }
@@ -72,12 +92,17 @@ public final class UpgradeCheck {
         }
     }
 
-    /** Checks the final snapshots of completed runs, which an earlier release may have evicted, and {@code snapshot_ticks}. */
-    static void checkSnapshots(ClusterState state, Path storeDirectory) {
+    /**
+     * Checks the final snapshots of completed runs, which an earlier release may have evicted, {@code snapshot_ticks}, and the
+     * snapshots from which queued forks start.
+     */
+    static void checkSnapshots(ClusterState state, Path storeDirectory, Predicate<BlobRef> hasCopy) {
         var ticksByRun = new TreeMap<Long, List<Integer>>();
         Consumer<RunRecord> checkRun = run -> {
-            List<Integer> ticks = listMissingSnapshotTicks(run);
-            if (!ticks.isEmpty() && usesCorrectedRule(run.getSpec(), parseManifest(state, run))) {
+            List<Integer> ticks = listRequiredSnapshotTicks(run).stream()
+                    .filter(tick -> needsCorrectedRule(state, run, tick, hasCopy))
+                    .toList();
+            if (!ticks.isEmpty()) {
                 ticksByRun.put(run.id(), ticks);
             }
         };
@@ -95,16 +120,29 @@ public final class UpgradeCheck {
         }
     }
 
-    private static List<Integer> listMissingSnapshotTicks(RunRecord run) {
+    private static List<Integer> listRequiredSnapshotTicks(RunRecord run) {
         RunSpec spec = run.getSpec();
         var ticks = new TreeSet<>(spec.snapshotTicks());
         if (run.lifecycle().phase() == RunState.COMPLETED) {
             ticks.add(spec.finalTick());
         }
+        ticks.removeIf(tick -> tick <= spec.getForkTick());
+        if (run.lifecycle().phase() == RunState.QUEUED && spec.origin().isPresent()) {
+            ticks.add(spec.getForkTick());
+        }
         return ticks.stream()
-                .filter(tick -> !run.isInternal() && tick > spec.getForkTick() && tick <= run.getLastTrustedTick())
-                .filter(tick -> run.archive().findSnapshot(tick).isEmpty())
+                .filter(tick -> !run.isInternal() && tick <= run.getLastTrustedTick())
                 .toList();
+    }
+
+    /** Returns whether the state at {@code tick} can be obtained only by executing a scenario with a corrected rule. */
+    private static boolean needsCorrectedRule(ClusterState state, RunRecord run, int tick, Predicate<BlobRef> hasCopy) {
+        int storedTick = run.archive().snapshots().stream()
+                .filter(snapshot -> snapshot.getTick() <= tick && !snapshot.hasMissingBlob(hasCopy.negate()))
+                .mapToInt(Archive.Snapshot::getTick)
+                .max()
+                .orElse(-1);
+        return storedTick < tick && usesCorrectedRule(state, run, storedTick, tick);
     }
 
     /** Refuses a missing or damaged copy, since this coordinator would otherwise upgrade its log while the others refuse. */
@@ -147,14 +185,14 @@ public final class UpgradeCheck {
         }
     }
 
-    /** Considers the scenarios of the ticks whose rows are in no output part. */
-    private static boolean usesCorrectedRule(ClusterState state, RunRecord run) {
+    /** Considers the scenarios of the ticks after {@code storedTick}, up to {@code lastTick}. */
+    private static boolean usesCorrectedRule(ClusterState state, RunRecord run, int storedTick, int lastTick) {
         GraphManifest graph = parseManifest(state, run);
-        for (RunSpec spec : run.getSpec().getSpecAt(run.getCommittedTick()).listLineage()) {
+        for (RunSpec spec : run.getSpec().getSpecAt(lastTick).listLineage()) {
             if (usesCorrectedRule(spec, graph)) {
                 return true;
             }
-            if (spec.getForkTick() <= run.getOutputTick()) {
+            if (spec.getForkTick() <= storedTick) {
                 break;
             }
         }

@@ -46,6 +46,8 @@ class UpgradeCheckTest {
             "interventions":[{"type":"isolation","states":"I","duration":1,"probability":0.05%s}],
             "outputs":{"transitions":true,"interventions":true}}}""";
 
+    private static final BlobRef SNAPSHOT_BLOB = BlobFiles.computeReference(new byte[0]);
+
     @TempDir
     private Path directory;
 
@@ -82,7 +84,7 @@ class UpgradeCheckTest {
     @Test
     void refusesEvictedSnapshotOfRunWithCorrectedRule() throws IOException {
         completeRun(CORRECTED_SETTING);
-        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+        assertDoesNotThrow(this::checkSnapshots);
         applyCommand(new Command.DropSnapshot(1, 10));
         assertRefusesFinalSnapshot();
 
@@ -95,13 +97,13 @@ class UpgradeCheckTest {
     void refusesUnreadablePage(boolean isMissing) throws IOException {
         completeRun(CORRECTED_SETTING);
         Path file = storePage();
-        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+        assertDoesNotThrow(this::checkSnapshots);
         if (isMissing) {
             Files.delete(file);
         } else {
             Files.write(file, new byte[] {4, 0});
         }
-        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkSnapshots(state, directory));
+        var error = assertThrows(InvalidInputException.class, this::checkSnapshots);
         assertTrue(error.toString().contains(file.toString()), error::toString);
     }
 
@@ -109,7 +111,41 @@ class UpgradeCheckTest {
     void acceptsEvictedSnapshotThatCanBeRecomputed() throws IOException {
         completeRun("");
         applyCommand(new Command.DropSnapshot(1, 10));
-        assertDoesNotThrow(() -> UpgradeCheck.checkSnapshots(state, directory));
+        assertDoesNotThrow(this::checkSnapshots);
+    }
+
+    @ParameterizedTest(name = "hasCorrectedRule={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesQueuedForkUntilItHasItsFirstSnapshot(boolean hasCorrectedRule) throws IOException {
+        completeRun(hasCorrectedRule ? CORRECTED_SETTING : "");
+        RunSpec spec = state.findRun(1).orElseThrow().getSpec();
+        applyCommand(new Command.SubmitRun("stored", 0, spec, 1, Optional.of(new Command.ForkPoint(1, 10))));
+        assertDoesNotThrow(this::checkSnapshots);
+
+        applyCommand(new Command.SubmitRun("awaiting", 0, spec, 1, Optional.of(new Command.ForkPoint(1, 4))));
+        if (hasCorrectedRule) {
+            var error = assertThrows(InvalidInputException.class, this::checkSnapshots);
+            assertTrue(error.toString().contains("snapshots {3=[4]}"), error::toString);
+            applyCommand(new Command.CancelRun(3));
+        }
+        assertDoesNotThrow(this::checkSnapshots);
+    }
+
+    @Test
+    void refusesRegisteredSnapshotWithoutACopy() throws IOException {
+        completeRun(CORRECTED_SETTING);
+        assertDoesNotThrow(this::checkSnapshots);
+        Files.delete(getSnapshotFile());
+        assertRefusesFinalSnapshot();
+    }
+
+    private void checkSnapshots() {
+        List<Path> dataDirectories = List.of(directory.resolve("worker-1"), directory.resolve("worker-2"));
+        UpgradeCheck.checkSnapshots(state, directory, blob -> UpgradeCheck.hasCopy(blob, dataDirectories));
+    }
+
+    private Path getSnapshotFile() {
+        return DataDirectory.getStorePath(directory.resolve("worker-2")).resolve(BlobFiles.getPath(SNAPSHOT_BLOB));
     }
 
     /** Moves run 1 out of the commit log, and returns the file of its page. */
@@ -125,7 +161,7 @@ class UpgradeCheckTest {
     }
 
     private void assertRefusesFinalSnapshot() {
-        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkSnapshots(state, directory));
+        var error = assertThrows(InvalidInputException.class, this::checkSnapshots);
         assertTrue(error.toString().contains("snapshots {1=[10]}"), error::toString);
     }
 
@@ -139,7 +175,9 @@ class UpgradeCheckTest {
                 frontier,
                 TickTimings.ZERO));
         applyChange(new RunChange.SealOutputs(0, 10, List.of()));
-        applyChange(new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of())));
+        Files.createDirectories(getSnapshotFile().getParent());
+        Files.createFile(getSnapshotFile());
+        applyChange(new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of(SNAPSHOT_BLOB))));
         applyChange(new RunChange.Complete());
         applyChange(new RunChange.Retire());
     }
