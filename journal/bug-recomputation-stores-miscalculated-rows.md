@@ -18,8 +18,7 @@ written as in format version 2.
 
 Runs of earlier releases, and their forks, get no hash. None was stored for their ticks, and each position depends on all earlier ones.
 
-One miscalculation in the recomputation of a jar with `verify = "replay"` still marks a right tick suspect. Two equal executions, one that differs and
-any number of equal ones are also what a rarely irreproducible jar gives, and the guarantees promise to mark that. No wrong data is stored.
+One miscalculation in the recomputation of a jar with `verify = "replay"` still marked a right tick suspect, which was [fixed later](bug-one-recomputation-withdraws-replayed-ticks.md).
 
 **Test.** `RecomputedRowsTest`, and `OffloadingTest.encodesTicksWithoutPositionHashesAsFormatVersionTwo`. With three machines, the repair was
 right without the fix too.

@@ -145,14 +145,13 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         }
     }
 
-    /** A recomputation that differs marks the ticks of a run that has ended. */
+    /** The first difference in a replay fails a run that replays all ticks, but that of a recomputation marks none. */
     private boolean isFailedByMiscalculation(RunRecord run) {
         return hasMiscalculation
                 && engine.miscalculatingShard < 0
                 && !run.isInternal()
                 && run.getSpec().replaysAll()
-                && (run.lifecycle().failure().contains("the model is not deterministic")
-                        || run.lifecycle().firstSuspectTick().isPresent());
+                && run.lifecycle().failure().contains("the model is not deterministic");
     }
 
     /** An audit may find the miscalculation first. The recomputation then fails, and its target starts another. */

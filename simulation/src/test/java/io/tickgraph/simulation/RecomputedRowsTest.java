@@ -1,6 +1,5 @@
 package io.tickgraph.simulation;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,11 +84,27 @@ class RecomputedRowsTest {
 
             assertFalse(script.cluster.engine.omitsNextRows);
             assertEquals(OptionalInt.empty(), script.getRun(runId).lifecycle().firstSuspectTick());
-            if (machineCount == 1) {
-                expectFailure(AssertionError.class, "has wrong rows", script::finishRuns);
-            } else {
-                script.finishRuns();
-            }
+            script.finishRuns();
+        }
+    }
+
+    /** The second machine has no memory for standbys, so the first attempt executes its ticks once. */
+    @Test
+    void repeatsRepairOfAnEarlierReleaseThatLackedStandbys() throws IOException {
+        try (var script = new ScriptedRun(1, WORKLOAD, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.deleteRun();
+            script.cluster.addWorker("machine-1", 1).start();
+            long runId = script.cluster.commitLog.getState().nextRunId();
+            script.cluster.commitLog.applyDirectly(
+                    new Command.SubmitRun("stored", 0, createThirdVersionSpec(), 2, Optional.empty()));
+            script.finishRuns();
+            script.cluster.checker.isEnabled = false; // It rejects the wrong rows of the first attempt.
+            script.cluster.engine.omitsNextRows = true;
+            repairOutputs(script, runId);
+
+            assertFalse(script.cluster.engine.omitsNextRows);
+            assertEquals(2, script.getRun(runId).submission().replicaCount());
+            script.finishRuns();
         }
     }
 

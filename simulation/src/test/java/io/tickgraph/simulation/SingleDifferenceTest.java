@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.simulation.TrackingEngine.Miscalculation;
@@ -110,7 +111,7 @@ class SingleDifferenceTest {
     }
 
     @Test
-    void marksTickThatOneRecomputationDoesNotReproduce() {
+    void keepsTickThatOnlyOneRecomputationDoesNotReproduce() {
         try (var script = startRun(1)) {
             script.finishRuns();
             int exportTick = 3;
@@ -119,7 +120,13 @@ class SingleDifferenceTest {
             script.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, exportTick));
             script.runFor(30 * SECOND_NANOS);
 
-            assertEquals(OptionalInt.of(0), script.getRun(1).lifecycle().firstSuspectTick());
+            RunRecord run = script.getRun(1);
+            assertEquals(-1, script.cluster.engine.miscalculatingShard);
+            assertEquals(OptionalInt.empty(), run.lifecycle().firstSuspectTick());
+            assertTrue(run.archive().findSnapshot(exportTick).isPresent());
+            RunEvent event = run.activity().events().getLast();
+            assertEquals(RunEvent.Type.CORRUPTION, event.type());
+            assertEquals(0, event.fromTick());
         }
     }
 

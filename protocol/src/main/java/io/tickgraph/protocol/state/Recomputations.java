@@ -12,6 +12,11 @@ final class Recomputations {
     private Recomputations() {}
 
     static ClusterState startRecomputation(ClusterState state, Submission.Recomputation purpose, int tick) {
+        return startRecomputation(state, purpose, tick, false);
+    }
+
+    private static ClusterState startRecomputation(
+            ClusterState state, Submission.Recomputation purpose, int tick, boolean requiresReplay) {
         RunRecord target = state.findRun(purpose.targetRunId()).orElse(null);
         if (target == null || tick < 0 || tick > target.getCommittedTick()) {
             return state;
@@ -29,12 +34,12 @@ final class Recomputations {
             return state;
         }
         RunSpec original = target.getSpec().getSpecAt(tick);
-        // The history of an earlier release has no hash of the rows, so only a second execution can check them.
-        boolean hasStandbys = isForOutputs
-                && !state.isBeforeVersionFour()
-                && original.modelJar().isEmpty()
-                && !original.hashesPositions();
-        RunSpec spec = original.truncateAfter(tick, hasStandbys);
+        int replicaCount =
+                WorkerRegistry.limitReplicaCount(state, target.submission().replicaCount());
+        RecomputationCheck check = state.isBeforeVersionFour()
+                ? RecomputationCheck.NONE
+                : RecomputationCheck.selectCheck(original, purpose.goal(), replicaCount);
+        RunSpec spec = original.truncateAfter(tick, requiresReplay ? RecomputationCheck.REPLAY : check);
         int forkTick = spec.getForkTick();
         Optional<Archive.Snapshot> base =
                 available.findLatestSnapshot(forkTick, (isForSnapshot ? tick : purpose.firstOutputTick()) - 1);
@@ -47,18 +52,15 @@ final class Recomputations {
                             target.id(), goal, 0, false, purpose.missingSnapshotTicks(), precedesRepair),
                     forkTick);
         }
+        int baseTick = base.map(Archive.Snapshot::getTick).orElse(-1);
         var progress = new Progress(
-                target.progress()
-                        .history()
-                        .truncateAfter(base.map(Archive.Snapshot::getTick).orElse(-1)),
+                target.progress().history().truncateAfter(baseTick),
                 base.map(Archive.Snapshot::frontier),
                 List.of(),
-                0);
+                spec.prefersStandbys() ? baseTick + 1 : 0);
         // A snapshot carries the output rows that the target has not sealed yet.
         int sealedTick =
                 isForOutputs ? purpose.firstOutputTick() - 1 : target.archive().sealedTick();
-        int replicaCount =
-                WorkerRegistry.limitReplicaCount(state, target.submission().replicaCount());
         var submission =
                 new Submission("", target.submission().epochMillis(), spec, replicaCount, Optional.of(purpose));
         return state.putRun(RunRecord.createQueued(
@@ -132,18 +134,27 @@ final class Recomputations {
         RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
         if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
-            // But a jar whose ticks are all replayed gets no retry after a verified difference, since it could pass by
-            // chance. From version 4, no damaged graph copy can explain a committed tick of a failed recomputation.
-            boolean isIrreproducible = mismatchTick.isPresent()
-                    && !(run.lifecycle().hasFailure() && state.isBeforeVersionFour())
-                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll()
-                    && (state.isBeforeVersionFour() || !UnrewrittenJars.mayDiffer(state, run.getSpec()));
-            return purpose.isRetry() || isIrreproducible
-                    ? deliverFailure(state, run, target, mismatchTick)
-                    : startRecomputation(
-                            state.removeRun(run.id()),
-                            purpose.createRetry(),
-                            run.getSpec().finalTick());
+            boolean differsFromReplayedTick = mismatchTick.isPresent()
+                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll();
+            if (purpose.isRetry()
+                    || (state.isBeforeVersionFour()
+                            && differsFromReplayedTick
+                            && !run.lifecycle().hasFailure())) {
+                return deliverFailure(state, run, target, mismatchTick);
+            }
+            ClusterState remaining = state.removeRun(run.id());
+            if (differsFromReplayedTick && !state.isBeforeVersionFour()) {
+                remaining = remaining.putRun(recordDifference(target, run, mismatchTick.getAsInt()));
+            }
+            return startRecomputation(
+                    remaining,
+                    purpose.createRetry(),
+                    run.getSpec().finalTick(),
+                    run.getSpec().replaysAll());
+        }
+        if (RecomputationCheck.hasUnverifiedTicks(run)) {
+            return startRecomputation(
+                    state.removeRun(run.id()), purpose, run.getSpec().finalTick(), true);
         }
         int tick = run.getSpec().finalTick();
         Optional<Archive.Snapshot> snapshot = run.archive().findSnapshot(tick);
@@ -161,6 +172,19 @@ final class Recomputations {
             }
         }
         return state.putRun(target).removeRun(run.id());
+    }
+
+    /** Adds an event to {@code target}, since a retry that succeeds would otherwise hide a rarely irreproducible jar. */
+    private static RunRecord recordDifference(RunRecord target, RunRecord recomputation, int tick) {
+        long epochMillis = recomputation
+                .activity()
+                .delayMeter()
+                .map(meter -> meter.baseline().epochMillis())
+                .orElse(recomputation.submission().epochMillis());
+        String detail = "A recomputation of tick " + tick + " differs from the committed result, and is repeated. "
+                + "A worker has miscalculated, or the model is not deterministic";
+        var event = new RunEvent(epochMillis, RunEvent.Type.CORRUPTION, -1, tick, tick, "", detail);
+        return target.withActivity(target.activity().addEvents(List.of(event)));
     }
 
     /** Discards parts that would replace only some ticks of an existing one. The leader then starts another repair. */

@@ -320,7 +320,7 @@ public record RunSpec(
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history. */
-    RunSpec truncateAfter(int tick, boolean hasStandbys) {
+    RunSpec truncateAfter(int tick, RecomputationCheck check) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -333,8 +333,8 @@ public record RunSpec(
                 memoryBytes,
                 origin,
                 tickLogBytes,
-                false,
+                check == RecomputationCheck.REPLAY,
                 new byte[0],
-                hasStandbys);
+                check == RecomputationCheck.STANDBYS);
     }
 }

@@ -39,10 +39,8 @@ class FailedJarRepairTest {
 
         fixture.applyCommand(
                 new Command.Recompute(new Submission.Recomputation(targetId, Submission.Goal.OUTPUTS, 0), 5));
+        fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
         long repairId = fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
-        if (!expectsMark) {
-            repairId = fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
-        }
 
         assertTrue(fixture.getRun(repairId).lifecycle().hasFailure());
         assertEquals(

@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class JarRecomputationTest {
     private static final int FIRST_WRONG_TICK = 3;
 
-    /** Entries of version 3 keep their effect, which is another attempt. */
-    @ParameterizedTest(name = "entryVersion={0}")
-    @CsvSource({"3, false", "4, true"})
-    void marksDifferenceOfRecomputationThatFailsItsOwnAudit(int entryVersion, boolean expectsMark) {
+    /** Entries of version 3 keep their effect: the first difference marks the tick, unless its recomputation has failed. */
+    @ParameterizedTest(name = "entryVersion={0}, failsAudit={1}")
+    @CsvSource({"3, false, 1", "3, true, 2", "4, false, 2", "4, true, 2"})
+    void marksTickThatRecomputationsDoNotReproduce(int entryVersion, boolean failsAudit, int expectedAttemptCount) {
         var fixture = new StateFixture(entryVersion);
         var spec = new RunSpec(
                 "graph",
@@ -39,15 +39,50 @@ class JarRecomputationTest {
         fixture.updateRun(fixture.startRun(targetId), createCommit(0, 8));
 
         fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 5));
-        fixture.updateRun(
-                fixture.startRun(
-                        fixture.state.getRecomputations(targetId).getFirst().id()),
-                createCommit(0, 5, tick -> tick < FIRST_WRONG_TICK ? tick : -1),
-                new RunChange.ReportFault(FIRST_WRONG_TICK, "A replay produced another result"));
+        for (int attempt = 0; attempt < expectedAttemptCount; attempt++) {
+            assertEquals(
+                    OptionalInt.empty(), fixture.getRun(targetId).lifecycle().firstSuspectTick());
+            if (failsAudit) {
+                fixture.updateRun(
+                        fixture.startRun(fixture.state
+                                .getRecomputations(targetId)
+                                .getFirst()
+                                .id()),
+                        createCommit(0, 5, tick -> tick < FIRST_WRONG_TICK ? tick : -1),
+                        new RunChange.ReportFault(FIRST_WRONG_TICK, "A replay produced another result"));
+            } else {
+                fixture.finishRecomputation(targetId, FIRST_WRONG_TICK);
+            }
+        }
 
         assertEquals(
-                expectsMark ? OptionalInt.of(FIRST_WRONG_TICK) : OptionalInt.empty(),
+                OptionalInt.of(FIRST_WRONG_TICK),
                 fixture.getRun(targetId).lifecycle().firstSuspectTick());
+    }
+
+    /** No stored hash covers the rows and the last signals of a run with scenario version 3. */
+    @ParameterizedTest(name = "scenarioVersion={0}, replaysAll={1}, goal={2}")
+    @CsvSource({
+        "3, false, OUTPUTS, true",
+        "3, true, OUTPUTS, true",
+        "3, true, SNAPSHOT, true",
+        "3, false, SNAPSHOT, false",
+        "3, true, HISTORY, false",
+        "4, true, OUTPUTS, false"
+    })
+    void replaysRecomputationThatNoHashVerifies(
+            int scenarioVersion, boolean replaysAll, Submission.Goal goal, boolean expectsReplay) {
+        var fixture = new StateFixture();
+        var jar = new BlobRef("0".repeat(64), 1);
+        long targetId = fixture.startRun(
+                fixture.submitRun(createScenarioJson(scenarioVersion, jar), Optional.of(jar), replaysAll));
+        fixture.updateRun(targetId, createCommit(0, 8));
+
+        fixture.applyCommand(new Command.Recompute(new Submission.Recomputation(targetId, goal, 0), 5));
+
+        assertEquals(
+                expectsReplay,
+                fixture.state.getRecomputations(targetId).getFirst().getSpec().replaysAll());
     }
 
     @ParameterizedTest(name = "scenarioVersion={0}, replaysAll={1}, goal={2}")

@@ -89,7 +89,7 @@ class OutputCoverageTest {
 
         fixture.updateRun(
                 fixture.startRun(requestRepair(7, FINAL_TICK)),
-                createCommit(0, FINAL_TICK),
+                createVerifiedCommit(FINAL_TICK),
                 new RunChange.Complete(),
                 new RunChange.Retire());
         assertEquals(List.of("0..3", "4..10"), listParts());
@@ -186,10 +186,16 @@ class OutputCoverageTest {
         fixture.startRun(runId);
         fixture.updateRun(
                 runId,
-                createCommit(0, lastTick),
+                createVerifiedCommit(lastTick),
                 new RunChange.SealOutputs(firstTick, lastSealedTick, BLOBS),
                 new RunChange.Complete(),
                 new RunChange.Retire());
+    }
+
+    /** Returns the commit of a repair whose standbys have reproduced the ticks 0..{@code lastTick}. */
+    private static RunChange createVerifiedCommit(int lastTick) {
+        var commit = (RunChange.Commit) createCommit(0, lastTick);
+        return new RunChange.Commit(commit.ticks(), commit.frontier(), commit.timings(), commit.pace(), lastTick + 1);
     }
 
     private Optional<TickRange> findDefect(long runId) {

@@ -49,10 +49,12 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
 
     @Override
     public ShardProgram loadSecondProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
-        return new RemoteProgram(
-                secondSupervisor,
-                new MemoryAccount(true),
-                new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+        return modelJar.length == 0
+                ? localEngine.loadSecondProgram(scenarioJson, graphManifestJson, modelJar)
+                : new RemoteProgram(
+                        secondSupervisor,
+                        new MemoryAccount(true),
+                        new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
     }
 
     @Override
