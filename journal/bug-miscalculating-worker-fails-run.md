@@ -27,4 +27,4 @@ and all 1,000 ticks were verified and matched the reference engine.
 
 **Cost.** A verdict lasts for the run, also after a repair of the machine; other runs, forks and recomputations do not share it. An excluded machine gets no new replicas, so a run on three
 machines may keep two copies, and then pauses while another is down. A run pauses if an untrusted primary has no memory for a standby. A single difference changes nothing, so a missing
-standby can still let a wrong tick through until the second. A model exception, a failed memory check and a wrong total of delivered signals identify no machine.
+standby can still let a wrong tick through until the second. A failed memory check identifies no machine. Model exceptions and wrong signal totals were [handled later](bug-throwing-worker-fails-run.md).

@@ -37,6 +37,12 @@ final class TrackingEngine implements Engine {
     /** Is asked for each executed tick whether the CPU of the given machine computes a wrong first count. */
     Predicate<String> isMiscalculating = _ -> false;
 
+    /** Is asked for each executed tick whether it throws a model exception on the given machine. */
+    Predicate<String> isThrowing = _ -> false;
+
+    /** Is asked for each executed tick whether the given machine computes a wrong number of applied signals. */
+    Predicate<String> hasWrongSignalTotal = _ -> false;
+
     private final Map<Integer, String> machinesByProgram = new HashMap<>();
 
     /** Whether the next tick with output rows, on any executor, loses them. No digest or counter shows that. */
@@ -286,8 +292,21 @@ final class TrackingEngine implements Engine {
                 if (output != null) {
                     return copyResult(tick, tick.digest(), tick.contributions(), output.clone());
                 }
-                if (isProgramDamaged.test(programNumber)
-                        || isMiscalculating.test(machinesByProgram.getOrDefault(programNumber, ""))) {
+                String machine = machinesByProgram.getOrDefault(programNumber, "");
+                if (isThrowing.test(machine)) {
+                    throw new ModelException("Injected failure on " + machine, null);
+                }
+                if (hasWrongSignalTotal.test(machine)) {
+                    return new TickResult(
+                            tick.outbox(),
+                            tick.digest(),
+                            tick.contributions(),
+                            tick.nextWakeTick(),
+                            tick.signalsSent(),
+                            tick.signalsApplied() + 1,
+                            tick.output());
+                }
+                if (isProgramDamaged.test(programNumber) || isMiscalculating.test(machine)) {
                     return addToFirstCount(tick, 1);
                 }
                 if (omitsNextRows && tick.output().length > 0) {

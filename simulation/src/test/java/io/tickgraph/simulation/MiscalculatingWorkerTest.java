@@ -2,6 +2,7 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunEvent;
@@ -11,6 +12,8 @@ import io.tickgraph.protocol.state.Stall;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +40,35 @@ class MiscalculatingWorkerTest {
 
             assertFullyVerified(script.getRun(1));
             assertEquals(List.of("worker-1"), listNamedWorkers(script.getRun(1), " miscalculates:"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, -1, 1", "false, 20, 1", "false, 20, 5", "true, -1, 1", "true, 20, 1", "true, 20, 5"})
+    void completesRunBesideMachineThatThrows(boolean verifiesAll, int lastRightTick, int tickInterval) {
+        assertCompletesBesideFault(
+                verifiesAll, lastRightTick, tickInterval, (engine, fault) -> engine.isThrowing = fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, -1, 1", "false, 20, 1", "false, 20, 5", "true, -1, 1", "true, 20, 1", "true, 20, 5"})
+    void completesRunBesideMachineWithWrongSignalTotals(boolean verifiesAll, int lastRightTick, int tickInterval) {
+        assertCompletesBesideFault(
+                verifiesAll, lastRightTick, tickInterval, (engine, fault) -> engine.hasWrongSignalTotal = fault);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void failsRunWhoseModelThrowsOnEveryMachine(int machineCount) {
+        try (var script = startRun(ONE_SHARD, machineCount)) {
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            script.cluster.engine.isThrowing = _ -> true;
+            script.runUntil("the failure", () -> script.getRun(1).lifecycle().hasFailure());
+
+            RunRecord run = script.getRun(1);
+            assertTrue(run.lifecycle().failure().contains("Injected failure"), run.lifecycle()::failure);
+            assertEquals(1, run.progress().discards().size());
+            assertEquals(List.of(), listNamedWorkers(run, "miscalculate"));
         }
     }
 
@@ -122,6 +154,27 @@ class MiscalculatingWorkerTest {
             String reason = script.getRun(1).lifecycle().failure();
             assertTrue(reason.contains("worker-0") && reason.contains("worker-1"), reason);
             assertEquals(-1, script.getRun(1).getCommittedTick());
+        }
+    }
+
+    private static void assertCompletesBesideFault(
+            boolean verifiesAll,
+            int lastRightTick,
+            int tickInterval,
+            BiConsumer<TrackingEngine, Predicate<String>> injectFault) {
+        Workload workload =
+                verifiesAll ? Workload.getVariant(AUDIT_VARIANT) : Workload.getDefaultModeVariant(AUDIT_VARIANT);
+        for (long seed = 1; seed <= Integer.getInteger("seedCount", 1); seed++) {
+            try (var script = new ScriptedRun(seed, workload, 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+                script.runUntilTick(lastRightTick);
+                injectFault.accept(
+                        script.cluster.engine,
+                        machine -> machine.equals("machine-1") && script.world.random.nextInt(tickInterval) == 0);
+                script.finishRuns();
+
+                assertFullyVerified(script.getRun(1));
+                assertFalse(script.getRun(1).progress().discards().isEmpty());
+            }
         }
     }
 

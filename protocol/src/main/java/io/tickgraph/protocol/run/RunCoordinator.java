@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.run;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.GlobalsLimitException;
 import io.tickgraph.protocol.NodeIdentity;
@@ -48,6 +50,9 @@ public final class RunCoordinator {
     /** Bounds the time for which ticks in which all shards sleep occupy the event loop. */
     private static final int MAX_TICKS_PER_CALL = 512;
 
+    /** For how long wrong signal totals, which name no shard, wait for a standby to report the shard that differs. */
+    private static final long STANDBY_REPORT_TIMEOUT_NANOS = 2 * SECOND_NANOS;
+
     private final TaskScope scope;
     private final RunSpec spec;
     private final RunEpoch epoch;
@@ -71,6 +76,7 @@ public final class RunCoordinator {
     private RunPhase phase = RunPhase.DISCOVERING;
 
     private BitSet localReplayShards = new BitSet();
+    private boolean hasWrongTotals;
     private boolean hasNewStatus;
     private long lastReleaseNanos;
 
@@ -113,6 +119,7 @@ public final class RunCoordinator {
                 FaultyMachines.findInDiscards(run.progress().discards());
         commitRule.setUntrustedMachines(faultyMachines.getUntrusted());
         detector.setFaultyMachines(faultyMachines, run.submission().replicaCount());
+        updateThrowingMachine(run);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
         stalls = new StallMonitor(services, proposer);
         placements = new PlacementDriver(services, descriptor, proposer, window, poller, detector, stalls);
@@ -150,6 +157,7 @@ public final class RunCoordinator {
     public void handleState(ClusterState cluster, RunRecord run) {
         if (run.getCommittedTick() > proposer.getRun().getCommittedTick()) {
             trace.recordCommit(run.getCommittedTick());
+            updateThrowingMachine(run);
         }
         proposer.handleState(cluster, run);
         if (proposer.isIdle()) {
@@ -183,8 +191,13 @@ public final class RunCoordinator {
         poller.handleDisconnect(address);
     }
 
+    private void updateThrowingMachine(RunRecord run) {
+        detector.setThrowingMachine(
+                FaultyMachines.findThrowingMachine(run.progress().discards(), run.getCommittedTick()));
+    }
+
     private RunPhase getPhase() {
-        return proposer.hasFault() ? RunPhase.FAULTED : phase;
+        return proposer.hasFault() || hasWrongTotals ? RunPhase.FAULTED : phase;
     }
 
     private boolean mayAdvance() {
@@ -441,7 +454,13 @@ public final class RunCoordinator {
 
         @Override
         public void handleMismatch(int shard, int tick, String workerName, String observation) {
-            reportFault(Report.Fault.createDifference(shard, tick, observation, spec.replaysAll()), workerName);
+            Report.Fault fault = Report.Fault.createDifference(shard, tick, observation, spec.replaysAll());
+            if (shard < 0 && proposer.hasBuiltInStandbys()) {
+                hasWrongTotals = true;
+                scope.schedule(STANDBY_REPORT_TIMEOUT_NANOS, () -> reportFault(fault, workerName));
+            } else {
+                reportFault(fault, workerName);
+            }
         }
     }
 }

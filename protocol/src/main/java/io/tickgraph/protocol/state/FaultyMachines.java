@@ -29,7 +29,7 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGr
         var suspectGroups = new HashSet<Set<String>>();
         var recent = new ArrayList<Progress.Discard>();
         for (Progress.Discard discard : discards) {
-            if (discard.machines().isEmpty()) {
+            if (discard.machines().isEmpty() || discard.hasUnconfirmedFault()) {
                 continue;
             }
             recent.removeIf(earlier -> discard.committedTick() - earlier.committedTick() > MAX_TICK_SPAN);
@@ -47,6 +47,27 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGr
             }
         }
         return new FaultyMachines(List.copyOf(identified), Set.copyOf(suspectGroups));
+    }
+
+    /**
+     * Returns the machine of the last model exception, until its tick is committed. It stays avoided if it has also thrown
+     * in an earlier tick that was committed afterwards, so that the exception was not the model's.
+     */
+    public static Optional<String> findThrowingMachine(List<Progress.Discard> discards, int committedTick) {
+        List<Progress.Discard> exceptions = discards.stream()
+                .filter(discard ->
+                        discard.hasUnconfirmedFault() && !discard.machines().isEmpty())
+                .toList();
+        if (exceptions.isEmpty()) {
+            return Optional.empty();
+        }
+        Progress.Discard last = exceptions.getLast();
+        boolean isRepeated = exceptions.stream()
+                .anyMatch(earlier -> earlier.faultTick() <= last.committedTick()
+                        && earlier.machines().equals(last.machines()));
+        return isRepeated || last.faultTick() > committedTick
+                ? Optional.of(last.machines().getFirst())
+                : Optional.empty();
     }
 
     /** Returns the parties to each of the last {@code count} discards, or none if there are fewer. */

@@ -29,7 +29,7 @@ public record Progress(
      *
      * @param faultTick equals {@code committedTick} after corrupt memory, and is negative after a pre-emption
      * @param faultShard that of an unconfirmed fault; otherwise, and before format version 4, 0
-     * @param machines as in {@link RunChange.DiscardTicks}
+     * @param machines as in {@link RunChange.DiscardTicks} or {@link RunChange.ReportFault}
      */
     public record Discard(int committedTick, int faultTick, int faultShard, List<String> machines) {
         /** Unlike -1, which earlier format versions stored, it equals no committed tick. */

@@ -80,9 +80,14 @@ public sealed interface RunChange {
      * run fails if {@code tick} is committed, or if the fault recurs.
      *
      * @param shard -1 if no single one is concerned; 0 before format version 4
+     * @param machines the one on which a built-in model has thrown, if another can make the next attempt; otherwise empty
      */
     @StoredTag(0xd356fa00)
-    record ReportFault(int tick, String reason, int shard) implements RunChange {
+    record ReportFault(int tick, String reason, int shard, List<String> machines) implements RunChange {
+        public ReportFault(int tick, String reason, int shard) {
+            this(tick, reason, shard, List.of());
+        }
+
         public ReportFault(int tick, String reason) {
             this(tick, reason, 0);
         }

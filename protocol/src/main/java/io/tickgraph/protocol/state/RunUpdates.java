@@ -106,7 +106,7 @@ final class RunUpdates {
             Lifecycle failed = run.lifecycle().withFailure(fault.reason());
             return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
-        return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard(), List.of()));
+        return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard(), fault.machines()));
     }
 
     private static boolean isRecurrence(ClusterState state, RunRecord run, RunChange.ReportFault fault) {

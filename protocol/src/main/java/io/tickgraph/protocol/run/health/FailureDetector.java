@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class FailureDetector {
     private final ImpairmentRules impairmentRules;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private FaultyMachines faultyMachines = FaultyMachines.NONE;
+    private Optional<String> throwingMachine = Optional.empty();
     private int replicaCount;
     private double loadingTimeoutNanos;
     private double longestResponseNanos;
@@ -72,6 +74,10 @@ public final class FailureDetector {
     public void setFaultyMachines(FaultyMachines machines, int replicaCount) {
         faultyMachines = machines;
         this.replicaCount = replicaCount;
+    }
+
+    public void setThrowingMachine(Optional<String> machine) {
+        throwingMachine = machine;
     }
 
     public WorkerHealth getHealth(String name) {
@@ -175,6 +181,9 @@ public final class FailureDetector {
                 impairments.add(Impairment.DRAINED);
             }
             String machine = worker.getIdentity().machine();
+            if (throwingMachine.filter(machine::equals).isPresent()) {
+                impairments.add(Impairment.MODEL_EXCEPTION);
+            }
             if (untrustedMachines.contains(machine)) {
                 impairments.add(Impairment.UNTRUSTED);
                 if (faultyMachines.isExcluded(machine, countMachines(workers, drainedNames))) {

@@ -37,6 +37,8 @@ public record WorkerHealth(
         /** It cannot start or reach the process of the run's model. */
         EXECUTOR,
         DRAINED,
+        /** The model has thrown on its machine, so the next attempt should use others. */
+        MODEL_EXCEPTION,
         /** It may miscalculate, so its primaries need a standby. See {@link FaultyMachines}. */
         UNTRUSTED,
         /** It miscalculates, and gets no executor even as a last resort. */
@@ -60,6 +62,7 @@ public record WorkerHealth(
         return hasImpairment(Impairment.DRAINED)
                 || hasImpairment(Impairment.DISK)
                 || hasImpairment(Impairment.EXECUTOR)
+                || hasImpairment(Impairment.MODEL_EXCEPTION)
                 || hasImpairment(Impairment.MISCALCULATION);
     }
 

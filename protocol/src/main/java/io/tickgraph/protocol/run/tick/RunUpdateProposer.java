@@ -14,6 +14,7 @@ import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.VerifiedTicks;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,7 +183,7 @@ public final class RunUpdateProposer {
                 : fault;
     }
 
-    private boolean hasBuiltInStandbys() {
+    public boolean hasBuiltInStandbys() {
         return run.getSpec().prefersStandbys() || verifiesAllOfBuiltInModel();
     }
 
@@ -208,6 +209,13 @@ public final class RunUpdateProposer {
         }
         // A primary differs from the record of a former one, which is unknown.
         return executors.size() == 2 ? executors : List.of();
+    }
+
+    /** Returns the machine that has reported an exception, if two others remain to execute and verify the next attempt. */
+    private List<String> selectAvoidedMachines(List<NodeIdentity> executors) {
+        return hasBuiltInStandbys() && run.submission().replicaCount() == Submission.FULL_REPLICA_COUNT
+                ? executors.stream().limit(1).map(NodeIdentity::machine).toList()
+                : List.of();
     }
 
     /** Returns the discard, and adds an event for each of {@code parties} that it shows to be faulty or untrusted. */
@@ -245,7 +253,7 @@ public final class RunUpdateProposer {
                         case CORRUPTION -> createDiscard(reason, tick, selectParties(reported, executors));
                         case UNCONFIRMED ->
                             tick > proposedTick || fault.isDifference()
-                                    ? new RunChange.ReportFault(tick, reason, shard)
+                                    ? new RunChange.ReportFault(tick, reason, shard, selectAvoidedMachines(executors))
                                     : new RunChange.Fail(reason);
                         case IRREPRODUCIBLE ->
                             tick <= proposedTick && fault.isDifference()
