@@ -51,6 +51,28 @@ class PinnedHeapTest {
     }
 
     @Test
+    void boundsTheSumOfRunsThatEachTakeAllTheyMay() {
+        long totalBytes = 0;
+        for (long runId = 1; runId <= 20; runId++) {
+            int grantedBytes =
+                    heap.computeLimits(runId, new PinnedHeap.ExecutorSize(1, 0)).requiredCount();
+            assertTrue(grantedBytes > 0);
+            heap.createReservation(runId).addBytes(createRequest(grantedBytes, 1));
+            totalBytes += grantedBytes;
+        }
+
+        assertTrue(totalBytes <= LIMIT_BYTES / 2 * 3, "totalBytes=" + totalBytes);
+    }
+
+    @Test
+    void admitsSmallRunBesideSparseRunAtItsLimit() {
+        var size = new PinnedHeap.ExecutorSize(LIMIT_BYTES / 100, LIMIT_BYTES / 100);
+        assertTrue(heap.tryClaim(1, new PinnedHeap.Request(size, 300, false)));
+
+        assertTrue(heap.tryClaim(2, createRequest(LIMIT_BYTES / 4, 1)));
+    }
+
+    @Test
     void givesStandbysOnlyFreeBytes() {
         var size = new PinnedHeap.ExecutorSize(LIMIT_BYTES / 100, 0);
         heap.createReservation(1).addBytes(createRequest(LIMIT_BYTES / 10 * 9, 1));

@@ -3,11 +3,12 @@ package io.tickgraph.protocol.worker.heap;
 import io.tickgraph.protocol.message.ExecutorLimits;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /**
  * Limits what executors keep on a worker's heap and cannot spill: their own objects. The runs share half of the heap. Beyond
- * that, a run gets up to half an equal part, and more for arrays while the other runs are small.
+ * that, a run gets up to half an equal part from a further quarter, and more for arrays while the other runs are small.
  *
  * <p>A run counts with at least its claim: the bytes that it was granted and that its placement still needs. No other run can
  * thus take the bytes of an executor that is yet to be loaded, or that was discarded and must be loaded again. Thread-safe.
@@ -78,12 +79,24 @@ public final class PinnedHeap {
         var otherRunIds = new HashSet<>(bytesByRun.keySet());
         otherRunIds.addAll(claimedBytesByRun.keySet());
         otherRunIds.remove(runId);
-        long otherBytes = otherRunIds.stream().mapToLong(this::getRunBytes).sum();
-        long guaranteedBytes = Math.max(getRunBytes(runId), limitBytes / (otherRunIds.size() + 1) / 2);
+        LongSummaryStatistics otherRuns =
+                otherRunIds.stream().mapToLong(this::getRunBytes).summaryStatistics();
+        long otherBytes = otherRuns.getSum();
+        long guaranteedBytes = Math.max(getRunBytes(runId), computeGuaranteedBytes(otherRuns));
         return new ExecutorLimits(
                 countExecutorsBeside(0, size),
                 Math.max(countExecutorsBeside(otherBytes, size), countUnits(guaranteedBytes, size.totalBytes())),
                 countUnits(limitBytes - otherBytes, size.totalBytes()));
+    }
+
+    /**
+     * Equal parts alone add up to a harmonic series, so a run also gets at most half of what remains of a reserve beyond the limit.
+     * One run with sparse traffic may count with more than the limit, which does not reduce the reserve.
+     */
+    private long computeGuaranteedBytes(LongSummaryStatistics otherRuns) {
+        long reserveBytes = limitBytes / 2;
+        long excessBytes = Math.max(0, otherRuns.getSum() - Math.max(limitBytes, otherRuns.getMax()));
+        return Math.min(limitBytes / (otherRuns.getCount() + 1), reserveBytes - excessBytes) / 2;
     }
 
     /** Returns whether {@code request} can be granted, and if so raises the run's claim to all executors that it names. */
