@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -53,6 +54,26 @@ class ModelJarTest {
         for (String override : List.of("seed=1", "model.name=custom", "model.class=lab.Custom")) {
             assertEquals("c3", loadModel(override).counters().getFirst().name());
         }
+    }
+
+    @Test
+    void selectsTheModelThatAnOverrideOfNameGivesDespiteClass() {
+        Scenario scenario = Scenario.readFile(directory.resolve("s.toml"), List.of("model.class=lab.Other"));
+        Function<List<String>, ModelDefinition> loadWithOverrides = overrides -> ModelLoader.loadModel(
+                Scenario.parseJson(scenario.withOverrides(overrides).toJson()), GRAPH, scenario.getModelJar());
+
+        assertEquals(
+                "c3",
+                loadWithOverrides
+                        .apply(List.of("model.name=custom"))
+                        .counters()
+                        .getFirst()
+                        .name());
+        assertRefused("unknown model 'absent'", () -> loadWithOverrides.apply(List.of("model.name=absent")));
+        assertRefused("unknown model 'lab.Other'", () -> loadWithOverrides.apply(List.of("seed=2")));
+        assertRefused(
+                "unknown model 'lab.Third'",
+                () -> loadWithOverrides.apply(List.of("model.class=lab.Third", "model.name=custom")));
     }
 
     @Test

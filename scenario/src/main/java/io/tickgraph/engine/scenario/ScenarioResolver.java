@@ -48,7 +48,20 @@ final class ScenarioResolver {
             var hash = new Node.Scalar(ScenarioFiles.computeSha256(modelJar), jar.location());
             root = root.withEntry("model", model.withoutEntry("jar").withEntry(Scenario.JAR_HASH_KEY, hash));
         }
+        removeReplacedClass(parsedOverrides);
         return new Scenario(root, List.copyOf(inlinedPaths), modelJar, history);
+    }
+
+    /** In a jar, {@code class} takes precedence over {@code name}, so an override of only the name must remove it. */
+    private void removeReplacedClass(List<KeyOverride> overrides) {
+        List<List<String>> keyPaths =
+                overrides.stream().map(KeyOverride::keyPath).toList();
+        if (keyPaths.contains(List.of("model", "name"))
+                && !keyPaths.contains(List.of("model", "class"))
+                && root.entries().get("model") instanceof Node.Table model
+                && model.entries().containsKey(Scenario.JAR_HASH_KEY)) {
+            root = root.withEntry("model", model.withoutEntry("class"));
+        }
     }
 
     private void inlineModelFiles(Directories directories) {
