@@ -119,6 +119,11 @@ public final class ImportCommand implements Callable<Integer> {
     private boolean hasEscapedFormulas;
 
     @Option(
+            names = "--multiline-fields",
+            description = "A quoted field is one value even if each of its lines could be a row.")
+    private boolean hasMultilineFields;
+
+    @Option(
             names = "--ids",
             paramLabel = "integer|text",
             description = "integer: 007 and 7 are one id. text: every id is kept as written. Default: inferred.")
@@ -234,6 +239,7 @@ public final class ImportCommand implements Callable<Integer> {
         options.encoding = parseEncoding();
         options.hasHeader = hasHeader;
         options.hasEscapedFormulas = hasEscapedFormulas;
+        options.hasMultilineFields = hasMultilineFields;
         options.idType = idType;
         options.peoplePaths = peoplePaths;
         options.idColumn = idColumn;

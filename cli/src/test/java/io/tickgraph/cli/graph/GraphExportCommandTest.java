@@ -47,6 +47,22 @@ class GraphExportCommandTest {
     }
 
     @Test
+    void reproducesFieldWhoseLinesResembleRows() throws Exception {
+        Files.writeString(directory.resolve("contacts.csv"), "source,target\n1,2\n");
+        Files.writeString(directory.resolve("persons.csv"), "id,address\n1,\"12 High St\nLeeds,UK\"\n2,York\n");
+        String command = "graph import contacts.csv --people persons.csv";
+        new CommandRunner(directory).assertFailure(2, "--multiline-fields", command + " --output refused");
+        assertRoundTrip(command + " --multiline-fields", "csv");
+        assertEquals(
+                List.of("12 High St\nLeeds,UK", "York"),
+                GraphDirectory.readManifest(directory.resolve("original"))
+                        .schema()
+                        .vertexAttributes()
+                        .getFirst()
+                        .categories());
+    }
+
+    @Test
     void reproducesAttributesWhoseNamesAreNumbers() throws Exception {
         Files.writeString(directory.resolve("contacts.csv"), "source,target\n1,2\n");
         Files.writeString(directory.resolve("persons.csv"), "id,1,2,3\n1,10,20,30\n2,11,21,31\n");

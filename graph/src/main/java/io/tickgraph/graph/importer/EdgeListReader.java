@@ -127,7 +127,7 @@ final class EdgeListReader {
                 context.notes().add(InputFiles.getFileName(file) + " is empty.");
             }
         }
-        return parts;
+        return new TableOpener(context).reconcileComments(parts, options.skippedLineCount);
     }
 
     /** A header below the skipped lines shows that they are no data. */

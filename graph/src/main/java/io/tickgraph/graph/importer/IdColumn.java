@@ -74,7 +74,13 @@ record IdColumn(int index, ColumnType type, String description, String prefix) {
     private void checkPunctuation(Row row, String field) {
         row.checkDecoded(description, field);
         if (field.startsWith("#") || field.startsWith("%")) {
-            throw createError(row, "starts like a comment or a spreadsheet error." + VERBATIM_ADVICE);
+            boolean startsLine = index == 0 && type != ColumnType.STRING;
+            throw createError(
+                    row,
+                    "starts like a comment or a spreadsheet error."
+                            + (startsLine
+                                    ? " If it is an id, write it in quotes and set --ids text."
+                                    : VERBATIM_ADVICE));
         }
         if (INVISIBLE_CHARACTER.matcher(field).find()) {
             throw createError(row, "contains an invisible character." + VERBATIM_ADVICE);

@@ -24,6 +24,7 @@ public final class ImportOptions {
     public @Nullable Delimiter delimiter;
     public Charset encoding = StandardCharsets.UTF_8;
     public boolean hasEscapedFormulas;
+    public boolean hasMultilineFields;
     public int skippedLineCount;
     public @Nullable Boolean hasHeader;
     public @Nullable IdType idType;
@@ -56,7 +57,8 @@ public final class ImportOptions {
     }
 
     TextFile toTextFile(Path path) {
-        return new TextFile(path, encoding, hasEscapedFormulas);
+        // Escaped formulas mark an export, which has no stray quotes.
+        return new TextFile(path, encoding, hasEscapedFormulas, hasMultilineFields || hasEscapedFormulas);
     }
 
     /** Returns the direction that the user chose, or {@code formatDefault}. */

@@ -32,6 +32,7 @@ final class ImportOrigin {
         addOption("--skip-lines", options.skippedLineCount == 0 ? null : options.skippedLineCount);
         addFlag(options.usesDecimalComma, "--decimal-comma", "--decimal-point");
         addFlag(options.hasEscapedFormulas, "--escaped-formulas");
+        addFlag(options.hasMultilineFields, "--multiline-fields");
         addOption("--ids", options.idType);
         addOption("--id-column", options.idColumn);
         options.attributeColumns.forEach(column -> addOption("--attributes", column));

@@ -97,13 +97,13 @@ final class PeopleReader {
     }
 
     private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {
-        List<Table> tables = new ArrayList<>();
+        var opener = new TableOpener(context);
+        List<Table> parts = new ArrayList<>();
         for (Path file : files) {
-            Table table = new TableOpener(context).openPeopleTable(file);
-            if (table.getColumnCount() > 0) {
-                tables.add(table);
-            }
+            parts.add(opener.openPeopleTable(file));
         }
+        List<Table> tables = new ArrayList<>(opener.reconcileComments(parts, 0));
+        tables.removeIf(table -> table.getColumnCount() == 0);
         checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
         return tables;
     }

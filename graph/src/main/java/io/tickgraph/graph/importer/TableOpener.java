@@ -69,6 +69,32 @@ final class TableOpener {
         return PartitionedTable.addPartitionColumns(openText(file, hints));
     }
 
+    /**
+     * Returns a table for each of {@code parts}, in which the rows of all parts decide what a line with # or % means.
+     *
+     * @param skippedLineCount the number of lines that are ignored at the start of each part
+     */
+    List<Table> reconcileComments(List<Table> parts, int skippedLineCount) throws IOException {
+        Optional<TextLayout> firstLayout = parts.stream()
+                .filter(part -> part.getColumnCount() > 0)
+                .findFirst()
+                .flatMap(Table::findLayout);
+        for (Table part : parts) {
+            if (hasTextIds
+                    && firstLayout.isPresent()
+                    && part.getColumnCount() == 0
+                    && part.findLayout().isPresent()) {
+                firstLayout.get().checkCommentsOfPart(options.toTextFile(part.getFile()), skippedLineCount);
+            }
+        }
+        boolean hasUncommentedRows = parts.stream()
+                .flatMap(part -> part.findLayout().stream())
+                .anyMatch(layout -> !layout.sampleRows().isEmpty());
+        return hasUncommentedRows
+                ? parts.stream().map(Table::withUncommentedRowsInOtherPart).toList()
+                : parts;
+    }
+
     /** Rejects the first part of a table if its line 1 is 0, 1, ..., which is also a common first row. */
     static void checkNoPandasHeader(Table firstPart, String advice) {
         if (firstPart.findLayout().filter(TextLayout::startsWithPositionalNames).isPresent()) {

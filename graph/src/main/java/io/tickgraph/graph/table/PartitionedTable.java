@@ -120,6 +120,11 @@ public final class PartitionedTable implements Table {
     }
 
     @Override
+    public Table withUncommentedRowsInOtherPart() {
+        return addPartitionColumns(part.withUncommentedRowsInOtherPart());
+    }
+
+    @Override
     public Optional<TextLayout> findLayout() {
         return part.findLayout();
     }

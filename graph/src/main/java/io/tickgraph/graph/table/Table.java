@@ -59,6 +59,11 @@ public interface Table {
         return this;
     }
 
+    /** Returns this part for a table in which another part has rows that start without # or %. */
+    default Table withUncommentedRowsInOtherPart() {
+        return this;
+    }
+
     /** Returns the layout of a delimited text file. */
     default Optional<TextLayout> findLayout() {
         return Optional.empty();

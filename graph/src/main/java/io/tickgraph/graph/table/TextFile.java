@@ -17,19 +17,22 @@ import org.jspecify.annotations.Nullable;
  * A plain or gzipped text file.
  *
  * @param hasEscapedFormulas whether its fields were written with {@link FormulaEscape}
+ * @param hasMultilineFields whether a quoted field is one value even if each of its lines could be a row
  * @param text the content if it is in memory; {@code path} is then empty
  */
 public record TextFile(
         Path path,
         Charset encoding,
         boolean hasEscapedFormulas,
+        boolean hasMultilineFields,
         @Nullable String text) {
-    public TextFile(Path path, Charset encoding, boolean hasEscapedFormulas) {
-        this(path, encoding, hasEscapedFormulas, null);
+    public TextFile(Path path, Charset encoding, boolean hasEscapedFormulas, boolean hasMultilineFields) {
+        this(path, encoding, hasEscapedFormulas, hasMultilineFields, null);
     }
 
+    /** Stored runs parse their tables again, so no quoted field of such a table is refused. */
     static TextFile ofText(String text) {
-        return new TextFile(Path.of(""), StandardCharsets.UTF_8, false, text);
+        return new TextFile(Path.of(""), StandardCharsets.UTF_8, false, true, text);
     }
 
     /** Returns the content as UTF-8. A byte sequence that is invalid in {@code encoding} decodes as U+FFFD. */

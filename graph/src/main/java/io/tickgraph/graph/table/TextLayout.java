@@ -34,9 +34,8 @@ public record TextLayout(
         // Only the delimiter tells which quotes enclose a line break.
         TextSample sample =
                 lines.hasQuotes() ? TextSample.readSample(file, hints.skippedLineCount(), delimiter) : lines;
-        List<String> comments = sample.comments().stream()
-                .map(line -> line.text().strip().substring(1).strip())
-                .toList();
+        List<String> comments =
+                sample.comments().stream().map(TextLayout::stripCommentSign).toList();
         List<Row> rows = sample.splitRows(delimiter);
         if (rows.isEmpty()) {
             return new TextLayout(delimiter, List.of(), 0, hints.skippedLineCount() + 1, comments, 0, rows);
@@ -134,6 +133,22 @@ public record TextLayout(
                         || delimiter == Delimiter.WHITESPACE
                         || comments.stream()
                                 .noneMatch(comment -> names.equals(List.of(TextSample.splitLine(comment, delimiter)))));
+    }
+
+    /** Rejects {@code part}, which has only comments, if the last could be a row with text ids of this layout. */
+    public void checkCommentsOfPart(TextFile part, long skippedLineCount) throws IOException {
+        TextSample sample = TextSample.readSample(part, skippedLineCount, Delimiter.WHITESPACE);
+        if (sample.comments().isEmpty()) {
+            return;
+        }
+        String comment = stripCommentSign(sample.comments().getLast());
+        if (!comments.contains(comment) && !columnNames.equals(List.of(TextSample.splitLine(comment, delimiter)))) {
+            checkLastComment(sample);
+        }
+    }
+
+    private static String stripCommentSign(TextSample.Line line) {
+        return line.text().strip().substring(1).strip();
     }
 
     private void checkLastComment(TextSample sample) {

@@ -32,7 +32,20 @@ public final class TextTable implements Table {
     private final Delimiter delimiter;
     private final CommentRule commentRule;
 
+    /** Whether this file or another part of its table has a row that starts without # or %. */
+    private final boolean hasUncommentedRows;
+
     private TextTable(TextFile file, TextLayout layout, Delimiter delimiter, CommentRule commentRule) {
+        this(file, layout, delimiter, commentRule, !layout.sampleRows().isEmpty());
+    }
+
+    private TextTable(
+            TextFile file,
+            TextLayout layout,
+            Delimiter delimiter,
+            CommentRule commentRule,
+            boolean hasUncommentedRows) {
+        this.hasUncommentedRows = hasUncommentedRows;
         this.file = file;
         this.layout = layout;
         columnNames = file.hasEscapedFormulas()
@@ -59,9 +72,14 @@ public final class TextTable implements Table {
 
     /** Returns a table that takes no line with # or % for data if other rows start without them. */
     TextTable refuseCommentedRows() {
-        return commentRule != CommentRule.DATA || layout.sampleRows().isEmpty()
+        return commentRule != CommentRule.DATA || !hasUncommentedRows
                 ? this
-                : new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_WELL_FORMED);
+                : new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_WELL_FORMED, true);
+    }
+
+    @Override
+    public Table withUncommentedRowsInOtherPart() {
+        return new TextTable(file, layout, delimiter, commentRule, true).refuseCommentedRows();
     }
 
     private static TextTable createTable(
@@ -88,14 +106,14 @@ public final class TextTable implements Table {
     public TextTable withMixedWhitespace() {
         boolean isNumeric = layout.sampleRows().stream().allMatch(row -> row.countNumbers() == layout.columnCount());
         return delimiter == Delimiter.TAB && isNumeric
-                ? new TextTable(file, layout, Delimiter.WHITESPACE, commentRule)
+                ? new TextTable(file, layout, Delimiter.WHITESPACE, commentRule, hasUncommentedRows)
                 : this;
     }
 
     @Override
     public Table withoutIdsInFirstColumn() {
         return commentRule == CommentRule.DATA_IF_WELL_FORMED || commentRule == CommentRule.TEXT_IDS
-                ? new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_LIKE_ROW)
+                ? new TextTable(file, layout, delimiter, CommentRule.AMBIGUOUS_IF_LIKE_ROW, hasUncommentedRows)
                 : this;
     }
 
@@ -149,10 +167,11 @@ public final class TextTable implements Table {
                                 row.fields().length,
                                 Row.quoteText(chunk.getText(index))));
             }
-            // Stored runs parse their tables, which are in memory, again.
-            if (file.text() == null && chunk.mayHaveLineBreak(index) && layout.mayBeJoinedRows(chunk.getText(index))) {
+            if (!file.hasMultilineFields()
+                    && chunk.mayHaveLineBreak(index)
+                    && layout.mayBeJoinedRows(chunk.getText(index))) {
                 throw row.createError("the quoted field spans lines that could be rows between two stray quotes."
-                        + " Remove the quotes, or the line breaks between them.");
+                        + " Remove the quotes, or set --multiline-fields if it is one value.");
             }
             if (!repeatsHeader(row)) {
                 if (file.hasEscapedFormulas()) {
@@ -180,7 +199,7 @@ public final class TextTable implements Table {
             isAmbiguous = layout.mayBeRow(line);
         } else if (layout.mayBeRow(line)) {
             // Escaped formulas mark an export, which has no comments.
-            if (commentRule != CommentRule.TEXT_IDS || layout.sampleRows().isEmpty() || file.hasEscapedFormulas()) {
+            if (commentRule != CommentRule.TEXT_IDS || !hasUncommentedRows || file.hasEscapedFormulas()) {
                 return false;
             }
             isAmbiguous = true;

@@ -51,6 +51,55 @@ final class AmbiguousImportTest extends ImportFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"source,target\n#P2,P3\n", "#P2,P3\n"})
+    void rejectsPartWithTextIdsWhoseRowsAreAllCommentedOut(String content) throws IOException {
+        writeFile("parts/a.csv", "source,target\nP1,P2\n");
+        writeFile("parts/b.csv", content);
+        ImportOptions options = createOptions(directory.resolve("parts"));
+        options.idType = IdType.TEXT;
+        assertRejected(options, "b.csv", "comment or data");
+    }
+
+    @Test
+    void rejectsPartWithoutLeadingIdsWhoseRowsAreAllCommentedOut() throws IOException {
+        writeFile("parts/a.csv", "date,source,target\n#2020-03-02,3,4\n");
+        writeFile("parts/b.csv", "date,source,target\n2020-03-03,1,2\n");
+        assertRejected(createOptions(directory.resolve("parts")), "a.csv", "line 2", "comment or data");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,age\n#P3,40\n", "#P3,40\n"})
+    void rejectsPartOfPeopleWhoseRowsAreAllCommentedOut(String content) throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\nP1,P2\n");
+        options.idType = IdType.TEXT;
+        options.peoplePaths = List.of(writeFile("a.csv", "id,age\nP1,20\nP2,30\n"), writeFile("b.csv", content));
+        assertRejected(options, "b.csv", "comment or data");
+    }
+
+    @Test
+    void importsPartsWhoseRowsAllStartLikeAComment() throws IOException {
+        writeFile("parts/a.csv", "source,target\n#a,#b\n");
+        writeFile("parts/b.csv", "source,target\n#b,#c\n");
+        writeFile("parts/c.csv", "#source,target\n# no contacts, on this day\n");
+        writeFile("parts/d.csv", "#source,target\n");
+        ImportOptions options = createOptions(directory.resolve("parts"));
+        options.idType = IdType.TEXT;
+        options.directed = true;
+        assertEquals(List.of("#a>#b", "#b>#c"), importEdges(options));
+    }
+
+    @Test
+    void namesEveryStepThatImportsAnIdWithALeadingHash() throws IOException {
+        String rows = "source,target\n%s,b\na,b\n";
+        ImportOptions options = createOptions("edges.csv", "source,target\n#tag,b\n");
+        assertRejected(options, "line 2", "--ids text", "quotes");
+        options = createDirectedOptions(rows.formatted("\"#tag\""));
+        assertRejected(options, "line 2", "--ids text", "quotes");
+        options.idType = IdType.TEXT;
+        assertEquals(List.of("#tag>b", "a>b"), importEdges(options));
+    }
+
     @Test
     void importsUnquotedIdWithPercentSignFromAnEarlierExport() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\nP1,P2\n%C3,P2\n");
