@@ -54,7 +54,7 @@ final class HistoryChecker {
             throw new InvalidInputException("The history has no status of the run, so no promise can be checked");
         }
         pauses.checkResumptions();
-        ticks.checkCounterNames(latestStatus.finalTick());
+        ticks.checkCounterNames(latestStatus.forkTick());
         unreadableTicks.checkTicksRead(latestStatus.state(), ticks.getReadTickCount());
         return new CheckReport(
                 latestStatus.state(),

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.exc.StreamReadException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.api.ApiJson;
 import java.io.BufferedReader;
@@ -61,7 +63,7 @@ final class HistoryFile implements AutoCloseable {
                 }
                 Operation operation;
                 try {
-                    operation = READER.treeToValue(READER.readTree(line), Operation.class);
+                    operation = READER.treeToValue(addMissingForkTick(READER.readTree(line)), Operation.class);
                 } catch (StreamReadException malformedJson) {
                     if (lines.readLine() == null) {
                         return;
@@ -82,6 +84,16 @@ final class HistoryFile implements AutoCloseable {
         } catch (CharacterCodingException exception) {
             throw new InvalidInputException(file + ": the history is not UTF-8 text", exception);
         }
+    }
+
+    /** Earlier releases recorded no {@code fork_tick}, so any tick before the final one may be that of a parent. */
+    private static JsonNode addMissingForkTick(JsonNode operation) {
+        if (operation.path("response") instanceof ObjectNode response
+                && response.path("type").asText().equals("status")
+                && !response.has("fork_tick")) {
+            response.put("fork_tick", response.path("final_tick").asInt() - 1);
+        }
+        return operation;
     }
 
     private void writeLine(Object value) throws IOException {

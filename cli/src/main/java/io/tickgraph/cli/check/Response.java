@@ -26,7 +26,8 @@ sealed interface Response {
         };
     }
 
-    record Status(RunState state, String reason, int committedTick, int finalTick) implements Response {}
+    /** {@code forkTick} is the last tick that the run shares with a parent, or -1. */
+    record Status(RunState state, String reason, int committedTick, int finalTick, int forkTick) implements Response {}
 
     /** The committed ticks in the requested range {@code fromTick..toTick}. */
     record Ticks(int fromTick, int toTick, List<CommittedTick> ticks) implements Response {}

@@ -29,7 +29,8 @@ record RunProbe(HttpClient httpClient, String url, String token, long runId) {
         return sendRequest(
                 "",
                 RunStatus.class,
-                run -> new Response.Status(run.state(), run.reason(), run.committedTick(), run.finalTick()));
+                run -> new Response.Status(
+                        run.state(), run.reason(), run.committedTick(), run.finalTick(), run.forkTick()));
     }
 
     Response readTicks(int fromTick, int toTick) throws InterruptedException {

@@ -54,18 +54,19 @@ final class TickChecker {
         }
     }
 
-    /** Ends the history. Earlier ticks may be those of a fork's parent, whose counters the fork need not keep. */
-    void checkCounterNames(int finalTick) {
-        CommittedTick tick = firstReads.get(finalTick);
-        if (tick == null || highestRead == null || finalTick >= reference.size()) {
-            return;
-        }
-        List<String> names = reference.get(finalTick).listMissingCounters(tick);
-        if (!names.isEmpty()) {
-            violations.addViolation(
-                    Promise.P1,
-                    highestRead,
-                    "tick " + finalTick + " has the counters " + names + ", which the reference lacks");
+    /** Ends the history. The ticks up to {@code forkTick} are those of a parent, whose counters a fork need not keep. */
+    void checkCounterNames(int forkTick) {
+        for (int tick = Math.max(0, forkTick + 1); tick < reference.size() && highestRead != null; tick++) {
+            CommittedTick firstRead = firstReads.get(tick);
+            List<String> names =
+                    firstRead == null ? List.of() : reference.get(tick).listMissingCounters(firstRead);
+            if (!names.isEmpty()) {
+                violations.addViolation(
+                        Promise.P1,
+                        highestRead,
+                        "tick " + tick + " has the counters " + names + ", which the reference lacks");
+                return;
+            }
         }
     }
 

@@ -131,12 +131,12 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, FINAL_TICK})
+    @ValueSource(ints = {3, 4, FINAL_TICK})
     void rejectsCounterThatTheReferenceLacksUnlessAForkCanHaveDroppedIt(int tick) {
-        addStatus(RunState.COMPLETED, "", FINAL_TICK);
+        addResponse(new Response.Status(RunState.COMPLETED, "", FINAL_TICK, FINAL_TICK, 3));
         addTick(new CommittedTick(
                 tick, createTick(tick).digest(), Map.of("updated", (long) tick, "doses", 5L), tick + 1, tick, 1));
-        assertViolated(tick == FINAL_TICK ? new Promise[] {Promise.P1} : new Promise[0]);
+        assertViolated(tick > 3 ? new Promise[] {Promise.P1} : new Promise[0]);
     }
 
     @Test
@@ -168,7 +168,7 @@ class HistoryCheckerTest {
     @Test
     void rejectsStaleStatusOfAnotherClient() {
         addRunning(10);
-        addOperation(1, nowMillis + 1, nowMillis + 2, new Response.Status(RunState.RUNNING, "", 9, FINAL_TICK));
+        addOperation(1, nowMillis + 1, nowMillis + 2, new Response.Status(RunState.RUNNING, "", 9, FINAL_TICK, -1));
         assertViolated(Promise.P4);
     }
 
@@ -182,7 +182,7 @@ class HistoryCheckerTest {
     @Test
     void acceptsOlderStatusOfConcurrentRequest() {
         addRunning(10);
-        addOperation(1, nowMillis - 1, nowMillis + 5000, new Response.Status(RunState.RUNNING, "", 9, FINAL_TICK));
+        addOperation(1, nowMillis - 1, nowMillis + 5000, new Response.Status(RunState.RUNNING, "", 9, FINAL_TICK, -1));
         assertViolated();
     }
 
@@ -268,7 +268,7 @@ class HistoryCheckerTest {
 
     private CheckReport assertViolated(Promise... expected) {
         // A request that spans the whole history is concurrent with every other, so it adds no violation.
-        addOperation(2, 0, nowMillis + 10_000, new Response.Status(RunState.QUEUED, "", -1, FINAL_TICK));
+        addOperation(2, 0, nowMillis + 10_000, new Response.Status(RunState.QUEUED, "", -1, FINAL_TICK, -1));
         CheckReport report = checker.createReport();
         assertEquals(
                 Set.of(expected),
@@ -283,7 +283,7 @@ class HistoryCheckerTest {
     }
 
     private void addStatus(RunState state, String reason, int tick) {
-        addResponse(new Response.Status(state, reason, tick, FINAL_TICK));
+        addResponse(new Response.Status(state, reason, tick, FINAL_TICK, -1));
     }
 
     private void addTick(CommittedTick tick) {
