@@ -38,6 +38,7 @@ final class OutputDownload {
     private final Path temporaryDirectory;
     private final TransferListener listener;
     private int nextTick;
+    private String warning = "";
 
     /** Each byte counts once when it has been downloaded, and once when it has been appended. */
     private long progressBytes;
@@ -90,6 +91,7 @@ final class OutputDownload {
                     }
                     appendParts(parts, lastOutputTick);
                     if (!reason.isEmpty()) {
+                        warning = reason;
                         waitListener.accept(reason);
                     }
                     return lastOutputTick;
@@ -104,6 +106,11 @@ final class OutputDownload {
             }
             backoff.sleepBeforeRetry();
         }
+    }
+
+    /** Returns why the appended ticks may lack rows, or an empty string. */
+    String getWarning() {
+        return warning;
     }
 
     private String describePendingRows(int outputTick) {

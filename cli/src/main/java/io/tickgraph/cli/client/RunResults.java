@@ -309,6 +309,7 @@ public final class RunResults {
                     target -> writeTicks(ticks, Math.min(target.lastTick(), lastSelectedTick)),
                     listener,
                     waitListener);
+            results.setWarning(tables.warning());
             results.commitResults(ticks, tables.filesByName());
             return new Extent(
                     firstSelectedTick,
@@ -329,7 +330,7 @@ public final class RunResults {
                 status.submittedAt());
     }
 
-    private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick, boolean endsRun) {
+    private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick, boolean endsRun, String warning) {
         OptionalInt findPartialRtTick() {
             return !endsRun && filesByName.keySet().stream().anyMatch(name -> name.startsWith("rt."))
                     ? OptionalInt.of(lastTick)
@@ -370,7 +371,10 @@ public final class RunResults {
                         if (target.isFinal()) {
                             boolean endsRun = endsRun(lastOutputTick);
                             return new WrittenTables(
-                                    tables.commitFiles(lastOutputTick, endsRun), lastOutputTick, endsRun);
+                                    tables.commitFiles(lastOutputTick, endsRun),
+                                    lastOutputTick,
+                                    endsRun,
+                                    download.getWarning());
                         }
                     } catch (ClusterUnavailableException exception) {
                         if (target.isFinal()) {

@@ -23,7 +23,7 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * Estimates the size of a run's tables by writing a few of its ticks. A row table grows with the size of the output
- * parts, and a counter table with the number of ticks.
+ * parts, and a counter table with the number of ticks. The estimate includes the file that sorts a large tick.
  *
  * @param selection must not extend beyond the output of the run
  */
@@ -74,7 +74,7 @@ public record SizeEstimate(
                     * content.sumOutputBytes()
                     / sample.outputBytes();
             ResultSchema schema = schemasByFirstTick.lastEntry().getValue();
-            double estimatedBytes = 0;
+            double estimatedBytes = sample.sortFileBytes();
             for (RowTable table : schema.rowTables()) {
                 estimatedBytes += rowFactor * sumFileBytes(sampleDirectory, table.name());
             }
@@ -90,19 +90,24 @@ public record SizeEstimate(
         }
     }
 
-    private record Sample(int firstTick, int lastTick, long outputBytes) {}
+    private record Sample(int firstTick, int lastTick, long outputBytes, long sortFileBytes) {}
 
     /** Takes the last ticks, because the first may be the start of the run, which is not typical. */
     private Sample writeSample(OutputParts content, Path directory) throws IOException {
         int lastTick = content.listTicks().last();
         int firstTick = lastTick;
         long outputBytes = 0;
+        long maxTickBytes = 0;
         for (int tick : content.listTicks().descendingSet()) {
+            long tickBytes = content.readOutputs(tick).stream()
+                    .mapToLong(MemorySegment::byteSize)
+                    .sum();
             if (outputBytes < SAMPLE_BYTES) {
                 firstTick = tick;
-                outputBytes += content.readOutputs(tick).stream()
-                        .mapToLong(MemorySegment::byteSize)
-                        .sum();
+                outputBytes += tickBytes;
+            }
+            if (tick >= selection.firstTick() && tick <= selection.lastTick()) {
+                maxTickBytes = Math.max(maxTickBytes, tickBytes);
             }
         }
         try (var tables = new OutputTables(
@@ -117,8 +122,12 @@ public record SizeEstimate(
                 tables.appendMappedTick(tick, schema, content.readOutputs(tick));
             }
             tables.commitFiles(lastTick);
+            return new Sample(
+                    firstTick,
+                    lastTick,
+                    outputBytes,
+                    tables.estimateSortFileBytes((double) maxTickBytes / outputBytes));
         }
-        return new Sample(firstTick, lastTick, outputBytes);
     }
 
     private long sumFileBytes(Path directory, String tableName) {

@@ -24,6 +24,7 @@ import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
@@ -46,6 +47,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -358,9 +360,29 @@ class ClusterClientTest {
         assertEquals(List.of("Rows may be lost"), writeTransitions(directory, -1, "Rows may be lost"));
     }
 
-    /** Returns the messages of a download whose first status has no suspect tick. */
-    private List<String> writeTransitions(Path directory, int firstSuspectTick, String outputReason)
-            throws IOException {
+    @Test
+    void recordsWhyTablesMayLackRowsUntilAllAreReplaced(@TempDir Path directory) throws IOException {
+        assertEquals("Rows may be lost", downloadWarning(directory, "Rows may be lost", null));
+        assertEquals("Rows may be lost", downloadWarning(directory, "", "transitions"));
+        assertEquals("", downloadWarning(directory, "", null));
+    }
+
+    /** Writes the results, or only the table {@code tableName}, and returns the warning of {@code run.json}. */
+    private String downloadWarning(Path directory, String outputReason, @Nullable String tableName) throws IOException {
+        try (var client = new ClusterClient(createClusterFile(startRunServer(directory, -1, outputReason)))) {
+            var _ = new RunResults(client, 7)
+                    .selectTable(tableName)
+                    .selectTicks("0", "0")
+                    .writeResults(directory.resolve("results"), TransferListener.NONE, _ -> {});
+        }
+        return ApiJson.MAPPER
+                .readTree(directory.resolve("results/run.json").toFile())
+                .path("warning")
+                .asText();
+    }
+
+    /** Returns the URL of a server whose run 7 has failed after tick 12. It lists only tick 0. */
+    private String startRunServer(Path directory, int firstSuspectTick, String outputReason) throws IOException {
         GraphManifest graph =
                 new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory.resolve("graph"));
         var segment = new RunInputs.Segment(0, Scenario.parseToml(EPIDEMIC_TOML).toJson(), null, 7, new byte[0]);
@@ -369,14 +391,22 @@ class ClusterClientTest {
                 ApiJson.MAPPER.writeValueAsString(new RunInputs(graph.graphId(), List.of(segment), -1)),
                 "outputs",
                 ApiJson.MAPPER.writeValueAsString(new OutputStatus(true, outputReason, 12, List.of())),
+                "ticks",
+                ApiJson.MAPPER.writeValueAsString(List.of(new CommittedTick(0, "0".repeat(16), Map.of(), 0, 0, 1))),
                 graph.graphId(),
                 graph.toJson(),
                 "7",
                 "{\"state\": \"FAILED\", \"committed_tick\": 12, \"first_suspect_tick\": " + firstSuspectTick + "}");
-        String url = startServer(exchange -> sendResponse(
+        return startServer(exchange -> sendResponse(
                 exchange,
                 200,
                 bodiesByName.getOrDefault(exchange.getRequestURI().getPath().replaceFirst(".*/", ""), "{}")));
+    }
+
+    /** Returns the messages of a download whose first status has no suspect tick. */
+    private List<String> writeTransitions(Path directory, int firstSuspectTick, String outputReason)
+            throws IOException {
+        String url = startRunServer(directory, firstSuspectTick, outputReason);
         RunStatus earlierStatus = ApiJson.MAPPER.readValue(
                 "{\"state\": \"RUNNING\", \"committed_tick\": 12, \"first_suspect_tick\": -1}", RunStatus.class);
         try (var client = new ClusterClient(createClusterFile(url))) {

@@ -53,6 +53,10 @@ public final class OutputTables implements AutoCloseable {
     private long pendingBytes;
     private int lastAppendedTick = -1;
 
+    // The sums over the written ticks.
+    private long totalHeapBytes;
+    private long totalSpillBytes;
+
     private record PendingTick(int tick, long encodedBytes, TickRows rows, CompletableFuture<Void> sort) {}
 
     /** @param schemasByFirstTick the schemas of a fork's ancestors, then the run's own */
@@ -192,6 +196,14 @@ public final class OutputTables implements AutoCloseable {
         return files;
     }
 
+    /**
+     * Returns the size of the temporary files that sort a tick with {@code rowFactor} times the rows of all written ticks,
+     * or 0 if it is sorted on the heap.
+     */
+    public long estimateSortFileBytes(double rowFactor) {
+        return rowFactor * totalHeapBytes > maxTickHeapBytes ? (long) (rowFactor * totalSpillBytes) : 0;
+    }
+
     /** Afterwards no task reads the id dictionary. */
     @Override
     public void close() throws IOException {
@@ -269,6 +281,8 @@ public final class OutputTables implements AutoCloseable {
         PendingTick oldest = pendingTicks.remove();
         pendingBytes -= oldest.encodedBytes();
         try (TickRows tickRows = oldest.rows()) {
+            totalHeapBytes += tickRows.estimateHeapBytes();
+            totalSpillBytes += tickRows.computeSpillBytes();
             for (OpenTable open : tables) {
                 RowSpool rows = tickRows.findRows(open.table.getSourceName());
                 if (rows != null && open.table.dependsOnTicks(selection, oldest.tick(), oldest.tick())) {

@@ -32,6 +32,7 @@ public final class ResultDirectory implements AutoCloseable {
     private final RunDetails details;
     private final Set<String> newFileNames;
     private final ManifestFile manifest;
+    private String warning = "";
 
     private ResultDirectory(
             OutputDirectory output,
@@ -153,6 +154,11 @@ public final class ResultDirectory implements AutoCloseable {
         return stagingDirectory;
     }
 
+    /** Makes {@code run.json} record why the new tables may lack rows. An empty {@code text} records nothing. */
+    public void setWarning(String text) {
+        warning = text;
+    }
+
     /** Replaces the previous results with {@code ticks} and the staged files, and writes the manifest last. */
     public void commitResults(TicksWriter ticks, Map<String, WrittenFile> tableFiles) throws IOException {
         Path stagedTicks = stagingDirectory.resolve(TicksWriter.FILE_NAME);
@@ -162,7 +168,7 @@ public final class ResultDirectory implements AutoCloseable {
         tableFiles.forEach(manifest::addFile);
         stageModelJars();
         keepTablesOfSameRun();
-        RunFile.writeFile(stagingDirectory, details, provenance.graph().graphId(), manifest.computeFileHash());
+        RunFile.writeFile(stagingDirectory, details, provenance.graph().graphId(), manifest.computeFileHash(), warning);
         checkFilesOwned(output, newFileNames); // A user may have created one during the run.
         output.commitFiles(manifest);
     }
@@ -195,6 +201,9 @@ public final class ResultDirectory implements AutoCloseable {
             for (String name : listFileNames(directory)) {
                 if (!stagedNames.contains(name) && previous.get().isIntact(directory.resolve(name))) {
                     manifest.copyEntry(name, previous.get());
+                    if (warning.isEmpty() && isTableFileName(name)) {
+                        warning = RunFile.readWarning(directory);
+                    }
                 }
             }
         }

@@ -72,6 +72,11 @@ final class RowSpool implements AutoCloseable {
         return spilledRowCount + buffer.getRowCount();
     }
 
+    /** Returns the size of the temporary file if all rows are spilled. */
+    long computeSpillBytes() {
+        return getRowCount() * rowLength * Long.BYTES;
+    }
+
     boolean isSpilled() {
         return file != null;
     }

@@ -21,17 +21,26 @@ public final class RunFile {
 
     private static final String MANIFEST_HASH_KEY = "manifest_sha256";
     private static final String STATE_FILES_KEY = "state_files";
+    private static final String WARNING_KEY = "warning";
     private static final String CHECKSUM_KEY = "checksum";
 
     private RunFile() {}
 
-    /** Writes the file beside the manifest in {@code directory}, whose SHA-256 is or will be {@code manifestHash}. */
-    static void writeFile(Path directory, RunDetails details, String graphId, String manifestHash) throws IOException {
+    /**
+     * Writes the file beside the manifest in {@code directory}, whose SHA-256 is or will be {@code manifestHash}.
+     *
+     * @param warning why the tables may lack rows, or empty
+     */
+    static void writeFile(Path directory, RunDetails details, String graphId, String manifestHash, String warning)
+            throws IOException {
         ObjectNode root = JsonFiles.MAPPER.valueToTree(details);
         root.put("written_at", RunDetails.formatCurrentTime())
                 .put("build_commit", BuildInfo.readCommit().orElse(null))
                 .put("graph_id", graphId)
                 .put(MANIFEST_HASH_KEY, manifestHash);
+        if (!warning.isEmpty()) {
+            root.put(WARNING_KEY, warning);
+        }
         // The manifest cannot list them, since it is the same for every command that writes the run's results.
         for (String name : ResultDirectory.listFileNames(directory)) {
             if (StateFile.parseTick(name).isPresent()) {
@@ -47,6 +56,13 @@ public final class RunFile {
         readFile(directory.resolve(FILE_NAME))
                 .ifPresent(root -> root.path(STATE_FILES_KEY).forEach(name -> names.add(name.asText())));
         return names;
+    }
+
+    /** Returns why the tables in {@code directory} may lack rows, or an empty string. */
+    static String readWarning(Path directory) throws IOException {
+        return readFile(directory.resolve(FILE_NAME))
+                .map(root -> root.path(WARNING_KEY).asText())
+                .orElse("");
     }
 
     /** Refuses a directory whose {@code run.json} may be the user's own file. */

@@ -76,6 +76,20 @@ final class TickRows implements OutputSink, AutoCloseable {
         return spoolsByName.get(name);
     }
 
+    /** Returns the heap that all rows would need without spilling. */
+    long estimateHeapBytes() {
+        return spoolsByName.values().stream()
+                .mapToLong(spool -> spool.getRowCount() * spool.estimateRowBytes())
+                .sum();
+    }
+
+    /** Returns the size of the temporary files if all rows are spilled. */
+    long computeSpillBytes() {
+        return spoolsByName.values().stream()
+                .mapToLong(RowSpool::computeSpillBytes)
+                .sum();
+    }
+
     boolean isSpilled() {
         return spoolsByName.values().stream().anyMatch(RowSpool::isSpilled);
     }

@@ -95,6 +95,17 @@ class ShardedResultFilesTest {
                 tables.appendMappedTick(tick, model, content.readOutputs(tick));
             }
             tables.commitFiles(LAST_TICK);
+            long sortFileBytes = tables.estimateSortFileBytes(1);
+            if (maxTickHeapBytes == Long.MAX_VALUE) {
+                assertEquals(0, sortFileBytes);
+            } else {
+                // Each row has at least a vertex id and two states.
+                long rowCount =
+                        Files.readAllLines(actual.resolve("transitions.csv")).size() - 1;
+                assertTrue(sortFileBytes >= rowCount * 3 * Long.BYTES, "sortFileBytes=" + sortFileBytes);
+                assertEquals(2 * sortFileBytes, tables.estimateSortFileBytes(2));
+                assertEquals(0, tables.estimateSortFileBytes(1e-9));
+            }
         }
         try (var repeated = new OutputParts(List.of(files.getFirst(), files.getFirst()))) {
             assertThrows(
