@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class SweepModels {
     private static final int DEFAULT_REPORT_COUNTER_COUNT = 24;
 
+    /** Bounds the search for a tick at which a fork at a threshold is valid. */
+    private static final int MAX_VALIDATED_TICK_COUNT = 1024;
+
     private final GraphManifest graph;
     private final Map<String, ModelDefinition> modelsByScenarioJson = new LinkedHashMap<>();
     private final Map<VariantKey, ModelDefinition> modelsByVariant = new HashMap<>();
@@ -158,25 +161,40 @@ final class SweepModels {
 
     /**
      * The tick is not known yet, and each fork is checked again at its own. A fork that is refused at tick 0 may be valid
-     * later, such as after the end of a vaccination.
+     * later, such as after the end of a vaccination and before a seed that it moves.
      */
     private ModelDefinition loadForkAtThreshold(Sweep.Group group, Sweep.Variant variant) {
+        InvalidInputException firstRefusal;
         try {
             return loadFork(group, variant, 0);
         } catch (InvalidInputException refusal) {
-            int finalTick =
-                    Math.min(group.parent().getFinalTick(), variant.scenario().getFinalTick());
+            firstRefusal = refusal;
+        }
+        int finalTick =
+                Math.min(group.parent().getFinalTick(), variant.scenario().getFinalTick());
+        int tickStep = Math.ceilDiv(finalTick, MAX_VALIDATED_TICK_COUNT);
+        for (int tick = finalTick - 1; tick > 0; tick -= tickStep) {
             try {
-                return loadFork(group, variant, Math.max(0, finalTick - 1));
-            } catch (InvalidInputException _) {
-                throw refusal;
+                return loadFork(group, variant, tick);
+            } catch (InvalidInputException refusal) {
+                if (Objects.equals(refusal.getMessage(), firstRefusal.getMessage())) {
+                    break; // The cause at tick 0 lasts until this tick.
+                }
             }
         }
+        throw firstRefusal;
     }
 
+    /** Keeps the model only if the fork is valid. */
     private ModelDefinition loadFork(Sweep.Group group, Sweep.Variant variant, int tick) {
-        ModelDefinition model = loadModel(variant.scenario().asForkOf(group.parent(), tick));
-        model.checkForkOf(loadModel(group.parent()));
+        Scenario fork = variant.scenario().asForkOf(group.parent(), tick);
+        ModelDefinition model = loadModel(fork);
+        try {
+            model.checkForkOf(loadModel(group.parent()));
+        } catch (InvalidInputException refusal) {
+            modelsByScenarioJson.remove(fork.toJson());
+            throw refusal;
+        }
         return model;
     }
 

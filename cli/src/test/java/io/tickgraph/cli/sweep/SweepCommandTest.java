@@ -139,6 +139,20 @@ class SweepCommandTest {
     }
 
     @Test
+    void acceptsForkThatIsValidOnlyBetweenTheFirstAndTheLastTick() throws Exception {
+        writeSweep("""
+                set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
+                set."model.seeds.1" = { state = "I", count = 1, tick = 25 }
+                fork = { counters = "I", threshold = 200 }
+                [[scenarios]]
+                name = "waning"
+                set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
+                set."model.seeds.1.tick" = 27
+                """);
+        runner.assertSuccess(COMMAND + "between");
+    }
+
+    @Test
     void uploadsGraphAgainThatIsDeletedBeforeTheFirstSubmission() throws Exception {
         writeSweep("replicates = 2\nset.ticks = 3");
         var isDeleted = new AtomicBoolean();
