@@ -77,6 +77,21 @@ def test_filter_compares_whole_values_with_spaces(page: Page, cluster: Cluster, 
         run.delete_run()
 
 
+def test_filter_has_settings_of_runs_after_an_unreadable_one(
+    page: Page, cluster: Cluster, graph_directory: Path
+) -> None:
+    # The page reads the inputs of the selected run separately.
+    page.browser.execute_script("location.hash = 2 ** 41")
+    page.wait_for_text("no-run", "This run does not exist")
+    # Each run gets a newer copy, whose inputs get status 404.
+    page.transform_responses("/runs", "(runs) => runs.flatMap((run) => [run, { ...run, run_id: run.run_id + 2 ** 40 }])")
+    run = cluster.submit_toml("seed = 4711\n" + SHORT_SCENARIO, cluster.upload_graph(graph_directory))
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+
+    wait_until(lambda: page.filter_runs("seed=4711") == [run.run_id])
+    run.delete_run()
+
+
 def test_signal_count_is_that_of_the_last_tick_while_the_curve_loads(page: Page, active_run: Run) -> None:
     page.browser.execute_script(GENERATE_TICKS_SCRIPT, 1)
     set_committed_tick(page, 900_000)

@@ -11,6 +11,7 @@ import io.javalin.http.NotFoundResponse;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.ApiJson;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -30,7 +31,16 @@ final class Requests {
     /** Like {@link #readBody}, for a caller that has reserved the body in a budget of its own. */
     static byte[] readBudgetedBody(Context context) throws IOException {
         if (context.req().getContentLengthLong() <= HttpApi.MAX_JSON_BODY_BYTES) {
-            byte[] body = context.bodyInputStream().readNBytes(HttpApi.MAX_JSON_BODY_BYTES + 1);
+            byte[] body;
+            try {
+                body = context.bodyInputStream().readNBytes(HttpApi.MAX_JSON_BODY_BYTES + 1);
+            } catch (EOFException exception) {
+                // Jetty reports a malformed chunk as an early end. With Content-Length, the connection has failed.
+                if (context.req().getContentLengthLong() >= 0) {
+                    throw exception;
+                }
+                throw new InvalidInputException("Invalid request body: a chunk is malformed or incomplete", exception);
+            }
             if (body.length <= HttpApi.MAX_JSON_BODY_BYTES) {
                 return body;
             }

@@ -1,6 +1,6 @@
 // The list of runs.
 
-import { fetchJson } from "./api.js";
+import { UnauthorizedError, fetchJson } from "./api.js";
 import { createElement, getElement, renderInto } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { filterRuns, hasFilter } from "./run-filter.js";
@@ -69,13 +69,25 @@ function renderEntries() {
   );
 }
 
+async function fetchRunDetails(run) {
+  await fetchScenario(run);
+  if (durationsByRunId.get(run.run_id)?.tick !== run.committed_tick) {
+    const seconds = sumTickSeconds(await fetchJson(`runs/${run.run_id}/timings`));
+    durationsByRunId.set(run.run_id, { tick: run.committed_tick, seconds });
+  }
+}
+
 /** Sends one request at a time, so that a long list does not delay the refresh of the page. */
 async function fetchDetails() {
   for (const run of listRequiredRuns()) {
-    await fetchScenario(run);
-    if (durationsByRunId.get(run.run_id)?.tick !== run.committed_tick) {
-      const seconds = sumTickSeconds(await fetchJson(`runs/${run.run_id}/timings`));
-      durationsByRunId.set(run.run_id, { tick: run.committed_tick, seconds });
+    try {
+      await fetchRunDetails(run);
+    } catch (error) {
+      // Any other failure may be permanent for this run alone, and must not exclude the later runs.
+      if (error instanceof UnauthorizedError) {
+        throw error;
+      }
+      console.debug(error);
     }
   }
 }

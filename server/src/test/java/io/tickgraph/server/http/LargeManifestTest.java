@@ -46,6 +46,21 @@ class LargeManifestTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/api/v1/graphs", "/api/v1/runs"})
+    void refusesMalformedChunkedBody(String path, @TempDir Path directory) throws Exception {
+        try (var api = new ApiFixture(directory)) {
+            for (String body : List.of("zz\r\n{}\r\n0\r\n\r\n", "1\r\n{\r\nzz\r\n}\r\n0\r\n\r\n")) {
+                try (Socket socket = api.openSocket()) {
+                    String headers = "POST " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+                            + ApiFixture.CREDENTIALS.apiToken() + "\r\nTransfer-Encoding: chunked\r\n\r\n";
+                    socket.getOutputStream().write((headers + body).getBytes(US_ASCII));
+                    assertEquals("HTTP/1.1 400", readStatus(socket));
+                }
+            }
+        }
+    }
+
     private static void sendRegistrationHeaders(Socket socket, String path) throws IOException {
         String headers = "POST " + path + " HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
                 + "Authorization: Bearer " + ApiFixture.CREDENTIALS.apiToken()
