@@ -120,7 +120,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(
             names = "--multiline-fields",
-            description = "A quoted field is one value even if each of its lines could be a row.")
+            description = "A quoted field is one value even if its lines could be rows.")
     private boolean hasMultilineFields;
 
     @Option(

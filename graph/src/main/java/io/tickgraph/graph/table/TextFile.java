@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A plain or gzipped text file.
  *
  * @param hasEscapedFormulas whether its fields were written with {@link FormulaEscape}
- * @param hasMultilineFields whether a quoted field is one value even if each of its lines could be a row
+ * @param hasMultilineFields whether a quoted field is one value even if its lines could be rows
  * @param text the content if it is in memory; {@code path} is then empty
  */
 public record TextFile(

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -178,32 +177,16 @@ public record TextLayout(
                 && TextSample.splitLine(line, delimiter).length == columnCount;
     }
 
-    /** Returns whether {@code record} has several lines, each of which is a row or a comment without its quotes. */
+    /** Returns whether two lines of {@code record} have the separators of a row. */
     boolean mayBeJoinedRows(String record) {
-        List<String> lines =
-                record.replace("\"", "").lines().filter(line -> !line.isBlank()).toList();
-        return lines.size() > 1
-                && lines.stream()
-                        .allMatch(line -> hasUnspacedFields(line)
-                                || resemblesRow(line, lines.getFirst())
-                                || (!line.equals(lines.getLast()) && (line.startsWith("#") || line.startsWith("%"))));
+        return record.lines().filter(this::hasSeparatorsOfRow).count() > 1;
     }
 
-    /** A line with a space after a separator is a row, not prose, if {@code firstLine} has one too, or digits in the same column. */
-    private boolean resemblesRow(String line, String firstLine) {
-        String[] fields = TextSample.splitLine(line, delimiter);
-        String[] firstFields = TextSample.splitLine(firstLine, delimiter);
-        return delimiter != Delimiter.WHITESPACE
-                && columnCount > 1
-                && fields.length == columnCount
-                && firstFields.length == columnCount
-                && (firstLine.contains(delimiter.getCharacter() + " ")
-                        || IntStream.range(0, columnCount)
-                                .anyMatch(index -> hasDigit(fields[index]) && hasDigit(firstFields[index])));
-    }
-
-    private static boolean hasDigit(String field) {
-        return field.chars().anyMatch(Character::isDigit);
+    /** A row may have further separators, at its end or in quotes. Beside an escaped quote, they are taken for text. */
+    private boolean hasSeparatorsOfRow(String line) {
+        long separatorCount =
+                line.chars().filter(value -> value == delimiter.getCharacter()).count();
+        return line.contains("\"\"") ? separatorCount == columnCount - 1 : separatorCount >= columnCount - 1;
     }
 
     /**

@@ -91,10 +91,9 @@ final class AmbiguousImportTest extends ImportFixture {
 
     @Test
     void namesEveryStepThatImportsAnIdWithALeadingHash() throws IOException {
-        String rows = "source,target\n%s,b\na,b\n";
         ImportOptions options = createOptions("edges.csv", "source,target\n#tag,b\n");
         assertRejected(options, "line 2", "--ids text", "quotes");
-        options = createDirectedOptions(rows.formatted("\"#tag\""));
+        options = createDirectedOptions("source,target\n\"#tag\",b\na,b\n");
         assertRejected(options, "line 2", "--ids text", "quotes");
         options.idType = IdType.TEXT;
         assertEquals(List.of("#tag>b", "a>b"), importEdges(options));
@@ -115,6 +114,18 @@ final class AmbiguousImportTest extends ImportFixture {
         assertRejected(createDirectedOptions("source,target,note\n7,8,e\n" + rows + "\n"), "line 3", "stray quotes");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "source,target,note,\n1,2,home,\n2,3,\",\n3,4,work,\n4,5,\",\n",
+                "source;target;note;;\n1;2;home;;\n2;3;\";;\n3;4;work;;\n4;5;\";;\n",
+                "source,target,note\nann,bob,home\nbob,cy,\"\ncy,di, work\ndi,ed,\"\n",
+                "source,target,note\nann,bob,home\nbob,cy,\"\ncy, di, work\ndi,ed,\"\n"
+            })
+    void rejectsStrayQuotesAroundTrailingSeparatorsOrTextIds(String content) throws IOException {
+        assertRejected(createDirectedOptions(content), "line 3", "stray quotes");
+    }
+
     @Test
     void rejectsRowsThatTwoStrayQuotesJoin() throws IOException {
         assertRejected(
@@ -124,8 +135,12 @@ final class AmbiguousImportTest extends ImportFixture {
         assertRejected(createDirectedOptions("note,source,target\nx,1,2\n\"a,2,3\nb\",3,4"), "line 3", "stray quotes");
         assertEquals(
                 List.of("1>2", "2>3"),
-                importEdges(
-                        createDirectedOptions("source,target,note\n1,2,\"home\nthen, later, work\"\n2,3,\"a\nb\"\n")));
+                importEdges(createDirectedOptions("source,target,note\n1,2,\"home\nthen, work\"\n2,3,\"a\nb\"\n")));
+        ImportOptions options =
+                createDirectedOptions("source,target,note\n1,2,\"home\nthen, later, work\"\n2,3,\"a\nb\"\n");
+        assertRejected(options, "line 2", "--multiline-fields");
+        options.hasMultilineFields = true;
+        assertEquals(List.of("1>2", "2>3"), importEdges(options));
     }
 
     @Test
