@@ -84,12 +84,23 @@ def test_filter_has_settings_of_runs_after_an_unreadable_one(
     page.browser.execute_script("location.hash = 2 ** 41")
     page.wait_for_text("no-run", "This run does not exist")
     # Each run gets a newer copy, whose inputs get status 404.
-    page.transform_responses("/runs", "(runs) => runs.flatMap((run) => [run, { ...run, run_id: run.run_id + 2 ** 40 }])")
+    page.transform_responses(
+        "/runs", "(runs) => runs.flatMap((run) => [run, { ...run, run_id: run.run_id + 2 ** 40 }])"
+    )
     run = cluster.submit_toml("seed = 4711\n" + SHORT_SCENARIO, cluster.upload_graph(graph_directory))
     run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
 
     wait_until(lambda: page.filter_runs("seed=4711") == [run.run_id])
     run.delete_run()
+
+
+def test_page_keeps_no_data_of_a_run_whose_id_is_reused(page: Page, active_run: Run) -> None:
+    page.wait_for_text("run-list", f"Run {active_run.run_id}")
+    page.browser.execute_script("window.cachedValue = 1")
+    page.transform_responses("/runs", "(runs) => runs.map((run) => ({ ...run, submitted_at: '2020-01-01T00:00:00Z' }))")
+
+    wait_until(lambda: page.browser.execute_script("return window.cachedValue === undefined"))
+    page.wait_for_text("run-list", f"Run {active_run.run_id}")
 
 
 def test_signal_count_is_that_of_the_last_tick_while_the_curve_loads(page: Page, active_run: Run) -> None:

@@ -11,13 +11,14 @@ import warnings
 from pathlib import Path
 from typing import IO
 
-from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError, TickgraphError
 
 PathArgument = str | os.PathLike[str]
 
 INVALID_INPUT_EXIT_STATUS = 2
 # The command has no exit status of its own for an outage.
 OUTAGE_MESSAGE_PREFIX = "No coordinator completed the request"
+REUSED_ID_MESSAGE = re.compile(r"The id \d+ now belongs to another run")
 MISSING_ROWS_MESSAGE = re.compile(r"(?:the output tables end at|rt lacks the secondary cases after) tick -?\d+")
 LOST_ROWS_MESSAGE = re.compile(r"An earlier release may have lost the output rows .* cannot be recomputed now")
 
@@ -88,6 +89,8 @@ def create_command_error(command_name: str, exit_status: int, error_output: str)
     message = ("\n" + error_output).split("\nerror: ", 1)[-1].strip()
     if message.startswith(OUTAGE_MESSAGE_PREFIX):
         return ClusterUnavailableError(message)
+    if REUSED_ID_MESSAGE.match(message):
+        return RunFailedError(message)
     error_type = InvalidInputError if exit_status == INVALID_INPUT_EXIT_STATUS else TickgraphError
     return error_type(message or f"tickgraph {command_name} exited with status {exit_status}")
 

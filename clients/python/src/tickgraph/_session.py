@@ -9,11 +9,11 @@ import time
 from contextlib import closing
 from pathlib import Path
 from typing import Any
-from urllib.parse import SplitResult, quote, urlsplit
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 from tickgraph._labels import get_login_name
 from tickgraph._table_reader import TableReader
-from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError, TickgraphError
 
 INITIAL_SOCKET_TIMEOUT_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 2.0
@@ -46,7 +46,14 @@ class Session:
             raise InvalidInputError(f"The cluster file {cluster_path} has no entry in api_urls")
 
     def send_request(
-        self, method: str, path: str, body: object = None, *, is_fenced: bool = False, deadline: float = math.inf
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        parameters: dict[str, str] | None = None,
+        is_fenced: bool = False,
+        deadline: float = math.inf,
     ) -> Any:
         """Returns the parsed response to an idempotent request.
 
@@ -65,9 +72,10 @@ class Session:
                 url = self._urls[index % len(self._urls)]
                 try:
                     with closing(self._create_connection(url, socket_timeout_seconds)) as connection:
-                        query = "" if method == "GET" else f"?user={quote(get_login_name())}"
+                        values = ({} if method == "GET" else {"user": get_login_name()}) | (parameters or {})
                         if is_fenced:
-                            query += f"&sequence={self._exchange_json(connection, 'GET', '/health/ready')['sequence']}"
+                            values["sequence"] = self._exchange_json(connection, "GET", "/health/ready")["sequence"]
+                        query = f"?{urlencode(values, quote_via=quote)}" if values else ""
                         response = self._exchange_json(connection, method, f"/api/v1/{path}{query}", body)
                 except (OSError, http.client.HTTPException) as error:
                     failures_by_url[url.geturl()] = str(error)
@@ -120,6 +128,8 @@ class Session:
         message = parsed.get("error", f"HTTP status {response.status}")
         if response.status in RETRYABLE_STATUSES:
             raise ConnectionError(message)
+        if response.status == http.client.PRECONDITION_FAILED:
+            raise RunFailedError(message)
         raise InvalidInputError(message) if response.status in INVALID_INPUT_STATUSES else TickgraphError(message)
 
 

@@ -51,10 +51,15 @@ class TableProcess:
         return self._finalizer.alive and self._process.poll() is None
 
     def write_table(
-        self, run_id: int, selection: Selection, output_directory: str, listener: ProgressListener
+        self, run_id: int, submitted_at: str, selection: Selection, output_directory: str, listener: ProgressListener
     ) -> list[Column]:
         """Returns the columns of the file."""
-        request = {"run_id": run_id, **selection.to_json(), "output_directory": output_directory}
+        request = {
+            "run_id": run_id,
+            "submitted_at": submitted_at,
+            **selection.to_json(),
+            "output_directory": output_directory,
+        }
         try:
             response = json.loads(self._exchange_line(json.dumps(request).encode(), listener))
         except BaseException:
@@ -93,7 +98,7 @@ class TableReader:
         self._locks_by_parent_pid: dict[int, threading.Lock] = {}
         self._processes_by_parent_pid: dict[int, TableProcess] = {}
 
-    def read_table(self, run_id: int, selection: Selection, shows_progress: bool) -> pd.DataFrame:
+    def read_table(self, run_id: int, submitted_at: str, selection: Selection, shows_progress: bool) -> pd.DataFrame:
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
             with (
                 self._get_lock(),
@@ -110,7 +115,7 @@ class TableReader:
                     progress_bar.total = total_bytes
                     progress_bar.update(size_bytes - progress_bar.n)
 
-                columns = self._get_process().write_table(run_id, selection, directory, report_progress)
+                columns = self._get_process().write_table(run_id, submitted_at, selection, directory, report_progress)
             return read_table_file(Path(directory, f"{selection.table_name}.{selection.file_format}"), columns)
 
     def _get_lock(self) -> threading.Lock:

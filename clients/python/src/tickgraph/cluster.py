@@ -65,19 +65,20 @@ class Cluster:
         priority: Priority = "normal",
     ) -> Run:
         """Validates the scenario, uploads what the cluster lacks and queues the run."""
+        request_id = request_id or str(uuid.uuid4())
         run_id = run_command(
             [
                 "run",
                 str(resolve_path(scenario_file)),
                 f"--graph={resolve_path(graph_directory)}",
-                f"--request-id={request_id or uuid.uuid4()}",
+                f"--request-id={request_id}",
                 "--detach",
                 *Labels(name, owner, priority).format_options(),
                 *(f"--set={override}" for override in format_overrides(overrides)),
                 *self.command_options,
             ]
         )
-        return Run(self._session, int(run_id))
+        return Run(self._session, int(run_id), request_id)
 
     def submit_toml(
         self,

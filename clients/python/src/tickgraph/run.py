@@ -61,23 +61,30 @@ class RunStatus:
 class Run:
     """A handle for a run. Obtain one from a Cluster."""
 
-    def __init__(self, session: Session, run_id: int) -> None:
+    def __init__(self, session: Session, run_id: int, request_id: str | None = None) -> None:
         self.run_id = run_id
         self._session = session
         self._path = f"runs/{run_id}"
         self._last_status: RunStatus | None = None
-        self._submission: tuple[str, str] | None = None
+        # The known keys of the status that distinguish this run from one that gets its id after a restoration.
+        self._submission: dict[str, str] = {} if request_id is None else {"request_id": request_id}
 
     def __repr__(self) -> str:
         return f"Run(run_id={self.run_id})"
 
     @classmethod
     def submit_request(
-        cls, session: Session, path: str, inputs: dict[str, object], overrides: Overrides | None, request_id: str | None
+        cls,
+        session: Session,
+        path: str,
+        inputs: dict[str, object],
+        overrides: Overrides | None,
+        request_id: str | None,
+        parent_submission: dict[str, str] | None = None,
     ) -> "Run":
         """Posts a submission or a fork. All attempts carry the same request id."""
         body = {**inputs, "overrides": format_overrides(overrides), "request_id": request_id or str(uuid.uuid4())}
-        response = session.send_request("POST", path, body, is_fenced=True)
+        response = session.send_request("POST", path, body, parameters=parent_submission, is_fenced=True)
         run = cls(session, response["run_id"])
         run._check_submission(response)
         return run
@@ -129,6 +136,7 @@ class Run:
             {"tick": self._find_fork_tick(tick, request_id), **Labels(name, owner, priority).to_json()},
             overrides,
             request_id,
+            self._submission,
         )
 
     def pause_run(self) -> RunStatus:
@@ -144,13 +152,13 @@ class Run:
         return self._send_action("cancel")
 
     def delete_run(self) -> None:
-        self._session.send_request("DELETE", self._path)
+        self._session.send_request("DELETE", self._path, parameters=self._submission)
 
     def read_ticks(self) -> pd.DataFrame:
         """Returns the committed ticks, with the columns of ticks.csv. Raises RunFailedError if some may be wrong."""
-        ticks = self._session.send_request("GET", f"{self._path}/ticks")
+        ticks = self._fetch_view("ticks")
         self.get_status().check_no_suspect_ticks()
-        counter_names = self._session.send_request("GET", f"{self._path}/counter-names")
+        counter_names = self._fetch_view("counter-names")
         table = pd.DataFrame(
             [
                 [tick["tick"], tick["digest"], *(tick["counters"].get(name, 0) for name in counter_names)]
@@ -165,7 +173,7 @@ class Run:
     def read_events(self) -> pd.DataFrame:
         """Returns the latest takeovers, replays, migrations and pauses."""
         return pd.DataFrame(
-            self._session.send_request("GET", f"{self._path}/events"),
+            self._fetch_view("events"),
             columns=["time", "type", "shard", "from_tick", "to_tick", "worker", "detail", "lost_millis"],
         )
 
@@ -201,7 +209,9 @@ class Run:
         file_format is that of the temporary file, and changes only the speed.
         """
         selection = Selection(name, select_format(file_format, self._estimate_table_row_count), first_tick, last_tick)
-        return self._session.table_reader.read_table(self.run_id, selection, shows_progress)
+        return self._session.table_reader.read_table(
+            self.run_id, self._fetch_submission_time(), selection, shows_progress
+        )
 
     def read_state(self, tick: TickArgument) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick, or after the last tick of a date."""
@@ -212,8 +222,16 @@ class Run:
 
     @functools.cached_property
     def _calendar(self) -> Calendar:
-        calendar = self._session.send_request("GET", f"{self._path}/calendar")
+        calendar = self._fetch_view("calendar")
         return Calendar(calendar["start_date"], calendar["ticks_per_day"])
+
+    def _fetch_view(self, name: str) -> Any:
+        return self._session.send_request("GET", f"{self._path}/{name}", parameters=self._submission)
+
+    def _fetch_submission_time(self) -> str:
+        if "submitted_at" not in self._submission:
+            self.get_status()
+        return self._submission["submitted_at"]
 
     def _fetch_status(self, deadline: float) -> RunStatus:
         response = self._session.send_request("GET", self._path, deadline=deadline)
@@ -222,14 +240,13 @@ class Run:
         return self._last_status
 
     def _check_submission(self, status: dict[str, Any]) -> None:
-        """Raises RunFailedError if status is that of another run than the first status that this handle has seen."""
-        submission = (status["request_id"], status["submitted_at"])
-        self._submission = self._submission or submission
-        if submission != self._submission:
+        """Raises RunFailedError if status is that of another run than the one that this handle has seen."""
+        if any(status[key] != value for key, value in self._submission.items()):
             raise RunFailedError(
                 f"The id {self.run_id} now belongs to another run, because the cluster was restored from a copy or"
                 " created again. Submit the run again."
             )
+        self._submission = {key: status[key] for key in ("request_id", "submitted_at")}
 
     def _count_vertices(self) -> int:
         return self._session.count_vertices(self.get_status().graph_id)
@@ -250,13 +267,17 @@ class Run:
             # This run may have been deleted. The fork that a repeated request returns has the same calendar.
             for run in self._session.send_request("GET", "runs") if request_id else []:
                 if run["request_id"] == request_id:
-                    return Run(self._session, run["run_id"])._find_last_tick(tick)
+                    return Run(self._session, run["run_id"], request_id)._find_last_tick(tick)
             raise
 
     def _send_action(self, action: str, body: object = None) -> RunStatus:
-        return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", body, is_fenced=True))
+        path = f"{self._path}/{action}"
+        return RunStatus.from_json(
+            self._session.send_request("POST", path, body, parameters=self._submission, is_fenced=True)
+        )
 
     def _run_command(self, command: str, *options: str, shows_progress: bool = False) -> str:
+        run_arguments = [str(self.run_id), f"--submitted-at={self._fetch_submission_time()}"]
         return run_command(
-            [command, str(self.run_id), *options, *self._session.command_options], shows_progress=shows_progress
+            [command, *run_arguments, *options, *self._session.command_options], shows_progress=shows_progress
         )

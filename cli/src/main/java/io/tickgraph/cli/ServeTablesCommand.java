@@ -46,6 +46,7 @@ final class ServeTablesCommand implements Callable<Integer> {
     /** The components are the arguments of {@code tickgraph results}. */
     record Request(
             long runId,
+            @Nullable String submittedAt,
             String table,
             String format,
             @Nullable String from,
@@ -77,6 +78,9 @@ final class ServeTablesCommand implements Callable<Integer> {
 
     private static Response executeRequest(ClusterClient client, Request request, PrintStream responses) {
         try {
+            if (request.submittedAt() != null) {
+                client.expectSubmission(request.runId(), request.submittedAt());
+            }
             Future<RunStatus> status = EXECUTOR.submit(() -> client.getRun(request.runId()));
             var messages = new StringJoiner("\n");
             RunResults.WrittenTable table = new RunResults(client, request.runId())

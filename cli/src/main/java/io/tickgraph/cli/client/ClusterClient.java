@@ -40,11 +40,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -56,6 +58,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every method blocks, fails over between coordinators, and is safe to repeat. It throws {@link
  * InvalidInputException} if the cluster refuses the request, and {@link ClusterUnavailableException} if no coordinator
  * answers within the retry timeout.
+ *
+ * <p>A run id denotes the run whose status this client got first under that id. If a restored cluster has given the id
+ * to another run, every method throws instead of reading or changing that run.
  */
 public final class ClusterClient implements AutoCloseable {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -73,6 +78,7 @@ public final class ClusterClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final FailoverSession session;
     private final BlobTransfers blobs;
+    private final Map<Long, String> submissionTimesByRunId = new ConcurrentHashMap<>();
     private @Nullable GraphManifest cachedManifest;
 
     @FunctionalInterface
@@ -240,7 +246,20 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunStatus getRun(long runId) throws IOException {
-        return getJson(getRunPath(runId, ""), RunStatus.class);
+        return checkSubmission(runId, getJson(RUNS_PATH + "/" + runId, RunStatus.class));
+    }
+
+    /** Makes {@code runId} denote the run whose {@link RunStatus#submittedAt} is {@code submittedAt}. */
+    public void expectSubmission(long runId, String submittedAt) {
+        submissionTimesByRunId.put(runId, submittedAt);
+    }
+
+    private RunStatus checkSubmission(long runId, RunStatus status) throws IOException {
+        if (!Objects.equals(
+                status.submittedAt(), submissionTimesByRunId.computeIfAbsent(runId, _ -> status.submittedAt()))) {
+            throw new IOException(RunStatus.describeReusedId(runId));
+        }
+        return status;
     }
 
     /** Returns the current status of the run of {@code earlier}. Throws if its id now belongs to another run. */
@@ -248,8 +267,7 @@ public final class ClusterClient implements AutoCloseable {
         RunStatus status = getRun(earlier.runId());
         if (!Objects.equals(status.requestId(), earlier.requestId())
                 || !Objects.equals(status.submittedAt(), earlier.submittedAt())) {
-            throw new IOException("The id " + earlier.runId() + " now belongs to another run, because the cluster was"
-                    + " restored from a copy or created again. Submit the run again.");
+            throw new IOException(RunStatus.describeReusedId(earlier.runId()));
         }
         return status;
     }
@@ -266,6 +284,9 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunInputs getInputs(long runId) throws IOException {
+        if (!submissionTimesByRunId.containsKey(runId)) {
+            getRun(runId); // The caller's later requests must concern the run that has these inputs.
+        }
         return getJson(getRunPath(runId, "/inputs"), RunInputs.class);
     }
 
@@ -399,7 +420,8 @@ public final class ClusterClient implements AutoCloseable {
             if (modelJar.isPresent()) {
                 blobs.uploadIfMissing(modelJar.get(), jarContent);
             }
-            return Endpoint.parseJson(sendFenced("POST", path, body), RunStatus.class);
+            RunStatus status = Endpoint.parseJson(sendFenced("POST", path, body), RunStatus.class);
+            return checkSubmission(status.runId(), status);
         });
     }
 
@@ -420,8 +442,7 @@ public final class ClusterClient implements AutoCloseable {
     private byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
         return session.executeCall(endpoint -> {
             Readiness readiness = Endpoint.parseJson(endpoint.sendRequest("GET", "/health/ready"), Readiness.class);
-            return endpoint.sendRequest(
-                    method, path + (path.contains("?") ? "&" : "?") + "sequence=" + readiness.sequence(), body);
+            return endpoint.sendRequest(method, appendParameter(path, "sequence=" + readiness.sequence()), body);
         });
     }
 
@@ -438,8 +459,14 @@ public final class ClusterClient implements AutoCloseable {
         return session.executeCall(endpoint -> endpoint.sendRequest(method, path));
     }
 
-    private static String getRunPath(long runId, String suffix) {
-        return RUNS_PATH + "/" + runId + suffix;
+    private String getRunPath(long runId, String suffix) {
+        String path = RUNS_PATH + "/" + runId + suffix;
+        String submittedAt = submissionTimesByRunId.get(runId);
+        return submittedAt == null ? path : appendParameter(path, "submitted_at=" + encodeSegment(submittedAt));
+    }
+
+    private static String appendParameter(String path, String parameter) {
+        return path + (path.contains("?") ? "&" : "?") + parameter;
     }
 
     private static String getDrainPath(String workerName) {

@@ -14,9 +14,13 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Returns the exit status. */
     abstract int executeCommand(ClusterClient client) throws IOException;
 
+    /** Called before {@link #executeCommand}. */
+    void prepareClient(ClusterClient client) {}
+
     @Override
     public final Integer call() throws IOException {
         try (ClusterClient client = cluster.openClient()) {
+            prepareClient(client);
             return executeCommand(client);
         }
     }

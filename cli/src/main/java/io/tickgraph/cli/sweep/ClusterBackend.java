@@ -68,6 +68,7 @@ final class ClusterBackend implements RunBackend {
                 : Math.clamp((long) RUNS_PER_CORE * countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
         requestIdPrefix = "sweep-" + sweepId + "-";
         List<RunStatus> earlierRuns = listOwnRuns();
+        earlierRuns.forEach(run -> client.expectSubmission(run.runId(), run.submittedAt()));
         earlierRunIdsByRequestId =
                 earlierRuns.stream().collect(Collectors.toMap(RunStatus::requestId, RunStatus::runId));
         abortedRequestIds = earlierRuns.stream()
@@ -132,6 +133,7 @@ final class ClusterBackend implements RunBackend {
     /** Deletes every run that was submitted for this output directory. */
     void deleteRuns() throws IOException {
         for (RunStatus run : listOwnRuns()) {
+            client.expectSubmission(run.runId(), run.submittedAt());
             client.deleteRun(run.runId());
         }
     }

@@ -98,21 +98,21 @@ class CheckCommandTest {
     /** A history of an earlier release has no {@code fork_tick}. */
     @Test
     void comparesCounterNamesOfEachTickAfterTheForkTick() throws IOException {
-        String history = """
-                {"format_version":1,"run_id":1,"start_time":""}
-                {"client":0,"url":"","invocation_nanos":5,"response_nanos":9,"response":\
-                {"type":"status","state":"RUNNING","reason":"","committed_tick":0,"final_tick":2%s}}
-                {"client":0,"url":"","invocation_nanos":10,"response_nanos":11,"response":\
-                {"type":"ticks","from_tick":0,"to_tick":0,"ticks":[%s]}}
-                """;
         String tick = ApiJson.MAPPER.writeValueAsString(
                 new CommittedTick(0, "0000000000000000", Map.of("cases", 1L, "doses", 5L), 0, 0, 1));
         Path reference = Files.writeString(directory.resolve("cases.csv"), "tick,digest,cases\n0,0000000000000000,1\n");
 
         for (String forkTick : List.of(",\"fork_tick\":-1", ",\"fork_tick\":0", "")) {
+            String history = """
+                    {"format_version":1,"run_id":1,"start_time":""}
+                    {"client":0,"url":"","invocation_nanos":5,"response_nanos":9,"response":\
+                    {"type":"status","state":"RUNNING","reason":"","committed_tick":0,"final_tick":2%s}}
+                    {"client":0,"url":"","invocation_nanos":10,"response_nanos":11,"response":\
+                    {"type":"ticks","from_tick":0,"to_tick":0,"ticks":[%s]}}
+                    """.formatted(forkTick, tick);
             assertEquals(
                     forkTick.endsWith("-1") ? 1 : 0,
-                    executeCheck("--history", writeInput(history.formatted(forkTick, tick)), "--reference", reference),
+                    executeCheck("--history", writeInput(history), "--reference", reference),
                     output::toString);
         }
     }

@@ -42,10 +42,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -353,6 +355,33 @@ class ClusterClientTest {
         String message = assertThrows(IOException.class, () -> writeTransitions(directory, 3, ""))
                 .toString();
         assertTrue(message.contains("Tick 3 of run 7 could not be reproduced"), message);
+    }
+
+    @Test
+    void keepsEveryRequestToTheRunThatFirstHadTheId() throws IOException {
+        var submittedAt = new AtomicReference<>("first");
+        var queries = new ConcurrentLinkedQueue<String>();
+        String url = startServer(exchange -> {
+            queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
+            sendResponse(
+                    exchange,
+                    200,
+                    "{\"run_id\": 7, \"state\": \"COMPLETED\", \"submitted_at\": \"%s\"}".formatted(submittedAt.get()));
+        });
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            client.getInputs(7);
+            submittedAt.set("second");
+            client.deleteRun(7);
+            assertEquals(
+                    2,
+                    queries.stream()
+                            .filter(query -> query.endsWith("submitted_at=first"))
+                            .count());
+
+            var error = assertThrows(IOException.class, () -> client.waitUntil(7, _ -> false));
+            assertTrue(error.toString().contains("belongs to another run"), error::toString);
+            assertThrows(IOException.class, () -> client.submitRun("new", "graph", Scenario.parseToml(EPIDEMIC_TOML)));
+        }
     }
 
     @Test

@@ -65,6 +65,8 @@ class SuspectResultsTest {
                 "COMPLETED",
                 "reason",
                 "",
+                "submitted_at",
+                "2027-01-01T00:00:00Z",
                 "request_id",
                 requestId,
                 "first_suspect_tick",

@@ -101,7 +101,7 @@ class ShardedResultFilesTest {
             } else {
                 // Each row has at least a vertex id and two states.
                 long rowCount =
-                        Files.readAllLines(actual.resolve("transitions.csv")).size() - 1;
+                        Files.readAllLines(actual.resolve("transitions.csv")).size() - 1L;
                 assertTrue(sortFileBytes >= rowCount * 3 * Long.BYTES, "sortFileBytes=" + sortFileBytes);
                 assertEquals(2 * sortFileBytes, tables.estimateSortFileBytes(2));
                 assertEquals(0, tables.estimateSortFileBytes(1e-9));

@@ -39,6 +39,12 @@ public record RunStatus(
         int queuePosition,
         String scenarioName,
         List<String> overrides) {
+    /** Returns the error message for a client that knows an earlier run by {@code runId}. */
+    public static String describeReusedId(long runId) {
+        return "The id " + runId + " now belongs to another run, because the cluster was restored from a copy or"
+                + " created again. Submit the run again.";
+    }
+
     public RunStatus withReason(String value) {
         return new RunStatus(
                 runId,

@@ -72,6 +72,7 @@ public final class HttpApi implements AutoCloseable {
             registerErrorHandlers(config.routes);
             DashboardRoutes.registerRoutes(config.routes);
             new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(config.routes);
+            new SubmissionPrecondition(cluster, runs).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
             new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
             new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);

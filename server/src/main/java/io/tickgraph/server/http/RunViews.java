@@ -122,7 +122,7 @@ final class RunViews {
                 spec.getShardCount(),
                 submission.replicaCount(),
                 spec.getForkTick(),
-                Instant.ofEpochMilli(submission.epochMillis()).toString(),
+                formatSubmissionTime(submission),
                 run.lifecycle().firstSuspectTick().orElse(-1),
                 getParentRunId(run),
                 submission.labels().name(),
@@ -131,6 +131,10 @@ final class RunViews {
                 queuePosition,
                 submission.labels().source().name(),
                 submission.labels().source().overrides());
+    }
+
+    static String formatSubmissionTime(Submission submission) {
+        return Instant.ofEpochMilli(submission.epochMillis()).toString();
     }
 
     static RunInputs describeInputs(RunRecord run) {

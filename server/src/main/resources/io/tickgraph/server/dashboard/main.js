@@ -16,6 +16,8 @@ const POLL_INTERVAL_MILLIS = 1000;
 /** A slower refresh continues, but the page is marked as out of date until it completes. */
 const OUT_OF_DATE_MILLIS = 2000;
 
+const submissionTimesByRunId = new Map();
+
 let curves;
 
 async function refreshRun(run, cluster) {
@@ -48,8 +50,21 @@ function reportOutOfDate(cause) {
   markOutOfDate(cause, location.hash || (curves ? `#${curves.runId}` : ""));
 }
 
+/** Returns whether a restored cluster has given an id to another run than the one that the page has listed. */
+function hasReusedId(runs) {
+  for (const run of runs.filter((run) => !submissionTimesByRunId.has(run.run_id))) {
+    submissionTimesByRunId.set(run.run_id, run.submitted_at);
+  }
+  return runs.some((run) => submissionTimesByRunId.get(run.run_id) !== run.submitted_at);
+}
+
 async function refreshPage() {
   const [cluster, runs] = await Promise.all([fetchJson("cluster"), fetchJson("runs").then(sortRuns)]);
+  if (hasReusedId(runs)) {
+    // The caches are keyed by run id.
+    location.reload();
+    return;
+  }
   const run = selectRun(runs);
   getElement("dashboard").hidden = false;
   getElement("sign-out").hidden = false;

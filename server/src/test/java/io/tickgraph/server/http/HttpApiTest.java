@@ -310,6 +310,24 @@ class HttpApiTest {
     }
 
     @Test
+    void refusesRequestForAnotherSubmissionOfTheRunId() throws Exception {
+        String run = completeRun("identified");
+        String submittedAt =
+                api.assertStatus(200, "GET", run).path("submitted_at").asText();
+        for (String query : List.of("?request_id=undone", "?submitted_at=2020-01-01T00:00:00Z")) {
+            api.assertStatus(412, "GET", run + "/ticks" + query);
+            api.assertStatus(412, "POST", run + "/snapshots/5" + query);
+            api.assertStatus(412, "POST", run + "/fork" + query, Map.of("tick", 5));
+            api.assertStatus(412, "DELETE", run + query);
+        }
+        String query = "?request_id=identified&submitted_at=" + submittedAt;
+        api.assertStatus(200, "GET", run + "/ticks" + query);
+        api.assertStatus(204, "DELETE", run + query);
+        api.assertStatus(204, "DELETE", run + query);
+        api.assertStatus(404, "DELETE", RUNS + "/999" + query);
+    }
+
+    @Test
     void acceptsSubmissionAfterChangesOfOtherRuns() throws Exception {
         String otherRun = submitRun("unrelated", LONG_RUN_OVERRIDE);
         String fence = readFence();
