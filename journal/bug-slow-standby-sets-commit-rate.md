@@ -14,7 +14,7 @@ The lag alone would not do: a standby that has just loaded is far behind on a he
 `FollowerRule` used to move a slow standby at once, so a heavy shard would have committed unverified ticks while the new one loaded. It now keeps both until
 the new one has reached the old one. A wrong verdict therefore costs only CPU time.
 
-The first simulations, with a follower 100 or 200 times slower, did not slow the run. On a worker without primaries, `BlockedTaskMonitor` offers queued replays to the
+The first simulations, with a follower 100 or 200 times slower, did not slow the run. The likely cause is that on a worker without primaries, `BlockedTaskMonitor` offers queued replays to the
 disk threads, which the simulation does not slow down with the CPU.
 
 **Test.** `StandbyMonitorTest`, and `SlowStandbyTest` with a slow link and a blocked task; both failed before. On real processes, one run each, the same experiment gave 49 ticks per second before the load,

@@ -68,6 +68,10 @@ AMD EPYC cores, alternating:
 
 The medians differ by a factor of 1.59, as for `"all"`. Every tick was verified. Heavy shards and real machines were not measured.
 
+Dense `signal-audit` with `history_words = 32`, 600,000 people in 2 shards, on four workers that shared four cores, committed 0.7 ticks per second. In one trial, a primary's worker was paused for 30 s.
+Its standby took over after 0.25 s and the barrier lost 5.7 s, but the next commit came after 15.9 s, with the next standby. Every tick was verified. A shorter wait would commit
+unverified ticks, so it stays. The same holds for the wait for standbys on capacity that joins.
+
 In the simulation, 750 seeds with random faults passed, and 750 more of which 731 reached an injected miscalculation. None failed a run or entered
 `verified_tick`. In 94 it was committed after an event had announced a missing standby; the seeds include single machines and scarce memory.
 
