@@ -5,6 +5,7 @@ import io.tickgraph.graph.table.LayoutHints;
 import io.tickgraph.graph.table.LayoutHints.Content;
 import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.NetworkXTable;
+import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.ParquetTable;
 import io.tickgraph.graph.table.PartitionedTable;
 import io.tickgraph.graph.table.Row;
@@ -58,12 +59,18 @@ final class TableOpener {
         if (InputFiles.isParquet(file)) {
             return openParquet(file);
         }
-        int jsonLineCount = LineReader.readFirstLine(options.toTextFile(file)).startsWith("{") ? 1 : 0;
+        String firstLine = LineReader.readFirstLine(options.toTextFile(file));
+        int jsonLineCount = firstLine.startsWith("{") ? 1 : 0;
+        // The name of an export's id column may also be an id.
+        boolean hasExportedHeader = options.hasEscapedFormulas
+                && options.idColumn != null
+                && !Numbers.isNumber(options.idColumn)
+                && firstLine.startsWith(options.idColumn + ",");
         var hints = new LayoutHints(
                 Content.PEOPLE,
                 null,
                 jsonLineCount,
-                null,
+                hasExportedHeader ? Boolean.TRUE : null,
                 names -> ColumnRole.ID.occursIn(names, options.idColumn),
                 hasTextIds);
         return PartitionedTable.addPartitionColumns(openText(file, hints));

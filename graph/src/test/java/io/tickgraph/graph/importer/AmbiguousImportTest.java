@@ -100,6 +100,18 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void importsExportedPersonWhoseIdIsTheColumnName() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\nid,x\n");
+        options.idType = IdType.TEXT;
+        options.idColumn = "id";
+        options.peoplePaths = List.of(writeFile("people.csv", "id,age\nx,4\nid,3\n"));
+        assertRejected(options, "line 1", "header or data");
+
+        options.hasEscapedFormulas = true;
+        assertEquals(List.of("id age=3", "x age=4"), importPeople(options));
+    }
+
+    @Test
     void importsUnquotedIdWithPercentSignFromAnEarlierExport() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\nP1,P2\n%C3,P2\n");
         options.idType = IdType.TEXT;
