@@ -25,6 +25,6 @@ with all ticks verified, after at most five discards. Of 160 with barely enough 
 fit. Two committed a wrong tick 0 outside `verified_tick`, before any difference. On real processes, a Java agent kept flipping sums on one of three workers from tick 200 on. The worker was named after three discards,
 and all 1,000 ticks were verified and matched the reference engine.
 
-**Cost.** A verdict lasts for the run, also after a repair of the machine; other runs, forks and recomputations do not share it. An excluded machine gets no new replicas, so a run on three
+**Cost.** A verdict lasts for the run, also after a repair of the machine; other runs and forks do not share it, but [recomputations now do](bug-export-on-excluded-machine-fails-run.md). An excluded machine gets no new replicas, so a run on three
 machines may keep two copies, and then pauses while another is down. A run pauses if an untrusted primary has no memory for a standby. A single difference changes nothing, so a missing
 standby can still let a wrong tick through until the second. A failed memory check identifies no machine. Model exceptions and wrong signal totals were [handled later](bug-throwing-worker-fails-run.md).

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
@@ -123,6 +124,27 @@ class MiscalculatingWorkerTest {
             script.runUntilTick(script.cluster.workload.spec.finalTick());
 
             assertEquals(discardCount, script.getRun(1).progress().discards().size());
+        }
+    }
+
+    /** A fork's first snapshot is a recomputation of the fork, which has no discards of its own. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recomputesSnapshotWithoutTheExcludedMachine(boolean isForFork) {
+        try (var script = startRun(Workload.getDefaultModeVariant(AUDIT_VARIANT), 3)) {
+            script.cluster.engine.isMiscalculating = "machine-1"::equals;
+            script.finishRuns();
+            int tick = 7;
+            assertEquals(Optional.empty(), script.getRun(1).archive().findSnapshot(tick));
+            script.cluster.checker.isEnabled = false; // A fork's own standbys identify the machine again.
+            long targetId = isForFork ? script.forkRun(tick) : 1;
+            if (!isForFork) {
+                script.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, tick));
+            }
+            script.finishRuns();
+
+            assertTrue(script.getRun(targetId).archive().findSnapshot(tick).isPresent());
+            assertFullyVerified(script.getRun(targetId));
         }
     }
 

@@ -118,7 +118,10 @@ public final class RunCoordinator {
         FaultyMachines faultyMachines =
                 FaultyMachines.findInDiscards(run.progress().discards());
         commitRule.setUntrustedMachines(faultyMachines.getUntrusted());
-        detector.setFaultyMachines(faultyMachines, run.submission().replicaCount());
+        detector.setFaultyMachines(
+                faultyMachines,
+                FaultyMachines.findIdentified(cluster, run),
+                run.submission().replicaCount());
         updateThrowingMachine(run);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
         stalls = new StallMonitor(services, proposer);

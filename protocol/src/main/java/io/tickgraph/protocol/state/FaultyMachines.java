@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The machines that a run's repeated differences point to. They follow from its discards, so every epoch has the same ones.
@@ -47,6 +48,24 @@ public record FaultyMachines(List<String> identified, Set<Set<String>> suspectGr
             }
         }
         return new FaultyMachines(List.copyOf(identified), Set.copyOf(suspectGroups));
+    }
+
+    /**
+     * Returns the machines that {@code run} has identified, the latest first. A recomputation also gets those of its target and
+     * of the target's ancestors in the commit log, since its differences could otherwise make right ticks suspect.
+     */
+    public static FaultyMachines findIdentified(ClusterState cluster, RunRecord run) {
+        Stream<RunRecord> lineage = Stream.iterate(
+                        cluster.findTarget(run),
+                        Optional::isPresent,
+                        relative -> relative.flatMap(fork -> fork.getSpec().origin())
+                                .flatMap(origin -> cluster.findRun(origin.parentRunId())))
+                .flatMap(Optional::stream);
+        List<String> machines = Stream.concat(Stream.of(run), lineage)
+                .flatMap(relative -> findInDiscards(relative.progress().discards()).identified().stream())
+                .distinct()
+                .toList();
+        return new FaultyMachines(machines, Set.of());
     }
 
     /**

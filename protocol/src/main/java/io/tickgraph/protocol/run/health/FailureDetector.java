@@ -36,6 +36,7 @@ public final class FailureDetector {
     private final ImpairmentRules impairmentRules;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private FaultyMachines faultyMachines = FaultyMachines.NONE;
+    private FaultyMachines identifiedMachines = FaultyMachines.NONE;
     private Optional<String> throwingMachine = Optional.empty();
     private int replicaCount;
     private double loadingTimeoutNanos;
@@ -70,9 +71,13 @@ public final class FailureDetector {
         loadingTimeoutNanos = (double) timing.loadingTimeoutNanos();
     }
 
-    /** The run's {@code replicaCount} also counts the machines that have not yet reached this coordinator. */
-    public void setFaultyMachines(FaultyMachines machines, int replicaCount) {
+    /**
+     * {@code machines} selects the untrusted workers, and {@code identified} the excluded ones. The run's {@code replicaCount}
+     * also counts the machines that have not yet reached this coordinator.
+     */
+    public void setFaultyMachines(FaultyMachines machines, FaultyMachines identified, int replicaCount) {
         faultyMachines = machines;
+        identifiedMachines = identified;
         this.replicaCount = replicaCount;
     }
 
@@ -186,9 +191,10 @@ public final class FailureDetector {
             }
             if (untrustedMachines.contains(machine)) {
                 impairments.add(Impairment.UNTRUSTED);
-                if (faultyMachines.isExcluded(machine, countMachines(workers, drainedNames))) {
-                    impairments.add(Impairment.MISCALCULATION);
-                }
+            }
+            if (identifiedMachines.identified().contains(machine)
+                    && identifiedMachines.isExcluded(machine, countMachines(workers, drainedNames))) {
+                impairments.add(Impairment.MISCALCULATION);
             }
             if (!impairments.equals(getHealth(name).impairments())) {
                 boolean isIsolated = impairments.contains(Impairment.NETWORK);
