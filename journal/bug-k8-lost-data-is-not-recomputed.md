@@ -15,9 +15,13 @@
 snapshots](bug-requested-snapshot-stays-lost.md), [the rows of a run with a failure](bug-k8-cancelled-run-loses-unsealed-rows.md), and a blob that 0.1.0 wrote across a
 fork's tick. A recomputation has one scenario, so that blob is replaced in steps: the fork's snapshot verifies the ticks up to it, and the final one the others.
 
-The rest has no fix. In case 1, the names and types of the columns were never stored, and the earlier release needed the file too; with the file restored, or with
+Cases 1 and 2 have no fix. In case 1, the names and types of the columns were never stored, and the earlier release needed the file too; with the file restored, or with
 `--execute-jar` on a machine that has it, the results are read. In case 2, the lost blob was the only record of the committed digests. An unverified recomputation could
-be served in their place, but would be a wrong answer whenever it differs. In case 3, an execution has already differed.
+be served in their place, but would be a wrong answer whenever it differs.
+
+Case 3 has no fix for the suspect ticks, which are not served anyway. For the rows of earlier ticks one is probably possible, since a recomputation is now compared with a hash of each tick's rows,
+but it has not been tried. The leader's search for repairs, the coverage of the parts and `/outputs` would have to end at the last trusted tick, and the part that contains the suspect tick would have to be replaced
+by a shorter one. Such a repair could itself differ, and so withdraw further ticks without a user's request. `StoredDataRoutesTest.withholdsOutputsWithAGap` shows the refusal.
 
 **Test.** `StoredHistoryTest.restoresHistoryBlobThatCrossesAForkPoint`. `ModelJarTest.recoversSchemaOfStoredJarWithoutTheFileThatItRead` has an expected failure
 for case 1, and `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` shows case 2: the fork fails with the reason.
