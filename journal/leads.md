@@ -8,48 +8,53 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - `status` and sweeps fail until the runs of a lost catalog page are deleted. Leaders that each last under 15 s start no repair.
 - A replaced coordinator's machine may act as the leader for its first 3 s if its replacement leads.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
-- The files of deleted runs count toward a coordinator's heap limit until they are collected. A malformed chunked body gets 503 instead of 400.
-- The upgrade's check passes a snapshot whose copies are all lost, and a queued fork that awaits its first snapshot.
+- The files of deleted runs count toward a coordinator's heap limit until they are collected.
+- On its own machine, a coordinator's upgrade check cannot see that a snapshot has no copy on any worker.
+- A worker renames its witness files although the upgrade is refused, so the earlier release starts without them. Seen.
+- While a page of finished runs has no holder, `drain` does not end, and does not name the page. Seen.
 - An EIO on a checkpoint is a `corruption` event.
 - A hung page fault in a mapped blob is not timed. Coordinators' disks are not monitored.
 
 ## Runs
 
-- Pausing the primary of a dense heavy shard stopped commits for 8 to 29 s despite a standby. Seen on shared cores.
-- New capacity stops the commits of a run without standbys for up to 10 s while they replay. Seen.
-- A slow worker or link with only standbys sets the rate of commits, since only primaries are measured. Seen once, but not in the simulation.
-- A faulty machine that causes only model exceptions or wrong signal totals is not identified, and other runs do not inherit its exclusion.
-  It gets no new replicas either, so a run on three machines may keep two copies.
+- Pausing the primary of a dense heavy shard with a hub stopped commits for 29 s, presumably in the wait for the next standby. Seen on shared cores.
+- On a worker without primaries, `BlockedTaskMonitor` always counts as blocked, and offers queued replays to the disk threads.
+- A machine whose memory checks keep failing is not identified, and one that throws fails a run on two machines. Forks do not inherit an exclusion.
+  An excluded machine gets no new replicas, so a run on three machines may keep two copies.
+- On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
+- A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
+- A fork of an earlier release's jar keeps its parallel calls, so `verify` or a repair with another thread count may differ from it. Seen for `verify`.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.
 - On one machine with two workers, stopping the one that has all replicas costs a recomputation. Seen.
 - With a heap of 160 MiB, far below the default, a dense run ended a worker. Seen once; the cause is unknown.
 - Outside any heap budget are a checkpoint's header, the setup terms of several runs on a coordinator, and a jar's arrays per shard.
   One dense run of 4,096 shards may fill a heap below 1.5 GiB.
-- Runs that lack heap alternate between `PAUSED` and `QUEUED` while another executes. Seen.
-- A refused inbox demands 12 times its size in the planner and 8 times on the worker, so a tick between those limits may pause in vain.
-- After a worker is lost and its shards do not all fit into the other heaps, none is rebuilt until all fit.
+- Runs that lack heap alternate between `PAUSED` and `QUEUED` while another executes, and may pre-empt small runs for their CPU slots. Seen.
+- After a worker's loss, the earliest run stayed `PAUSED` for heap while a later one executed. Seen.
+- An evicted snapshot's blobs stay until 45 s after their creation, so a run can wait that long for disk. Seen.
 - Standbys yield in vain if fragmentation, or other runs' primaries on the heap, keep a run paused. They also gather on some workers.
 - After a failover, one further tick is released beside the committed, unsealed rows.
 - No command cancels a recomputation. A stall that a faulty disk causes can pre-empt a run that exceeds its reservation.
-- Under `verify = "replay"`, one miscalculation in a recomputation marks a right tick suspect, since a rarely irreproducible jar looks the same.
+- One miscalculated replay of a committed tick fails a jar's run and marks the tick, since a rarely irreproducible jar looks the same.
 - Once, at a load average of 140, `demo` reported no takeover. It now kills another worker, but the cause was not reproduced.
 
 ## Forks and sweeps
 
-- A fork at a threshold that is valid neither at tick 0 nor just before the final tick is refused.
+- In a run above 1,024 ticks, a fork at a threshold is refused if it is valid only between two of 1,024 evenly spaced ticks.
+- A sweep does not compare a downloaded manifest with its task.
+- A fork of a stored run with `infectivity` 1e-12 that appends a variant is accepted, and fails in its first tick. Seen without a cluster.
 - A clone of a sweep's directory that cannot see the original, as on another machine, keeps the sweep id.
 
 ## Clients and the importer
 
-- A valid multi-line CSV field whose lines have as many commas as a row is refused, and no option accepts it. Seen.
-- The error for an unquoted `#tag` recommends `--ids text`, which refuses that row too. With text ids, a part whose rows are all commented out is read as edges.
-- In the dashboard, one run whose inputs cannot be read hides the settings of later runs from the filter.
-- `manifest.json` does not record that an earlier release may have lost a table's last rows. `--set model.name` is ignored for a jar with `class`.
+- An exported row that equals its whole header is refused by the printed import command, with a remedy.
+- The rule for commented rows does not span the parts of EpiHiper, SocioPatterns or Graphalytics vertex files.
+- After a restoration, a run id that a user has stored may name another run, and `run --output` may have written ticks that the run no longer has.
+- Python's `read_table(last_tick=...)` of a failed run stops waiting after 60 s of a recomputation.
 - `probability = 1` is still uncertain if the recipient's multipliers are below 1e-53.
-- `results` needs heap for one shard's output of one tick, and its disk estimate omits the file in which it sorts.
-- `check` compares the names of counters only in the final tick.
+- `results` needs heap for one shard's output of one tick, and its disk estimate omits the downloaded parts.
 - `run` without `--detach` waits without limit, with a message, while its submission gets 503.
 
 ## Not tested independently
 
-Torn sectors, jumps of the monotonic clock, confined replay, shards of gigabytes, TLS, non-voters, and the systemd units.
+Torn sectors on coordinators, shards of gigabytes, drains under faults, and the systemd units.
