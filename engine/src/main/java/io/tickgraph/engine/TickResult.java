@@ -4,6 +4,8 @@ package io.tickgraph.engine;
  * Everything that one tick of one shard produces. Each component is a pure function of state, inbox and globals.
  *
  * @param digest the shard's term of the state digest after the tick
+ * @param auxiliaryHash of everything else that a capture holds after the tick: derived timers, wake flags, requested updates and
+ *     kept signals. It depends on the partitioning. It is 0 in a run without {@link NetEffects}, whose stored positions lack it
  * @param contributions the shard's input to {@link GlobalPlan#advanceGlobals}
  * @param nextWakeTick the first later tick with a local signal, active vertex or timer, or {@link #NEVER}
  * @param output the encoded output rows of the tick; empty if there are none
@@ -11,6 +13,7 @@ package io.tickgraph.engine;
 public record TickResult(
         BatchSet outbox,
         long digest,
+        long auxiliaryHash,
         long[] contributions,
         int nextWakeTick,
         long signalsSent,

@@ -1,5 +1,7 @@
 package io.tickgraph.engine.memory;
 
+import io.tickgraph.api.Hashing;
+import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
 
 /**
@@ -8,6 +10,18 @@ import org.agrona.UnsafeApi;
  */
 public final class Checksums {
     private Checksums() {}
+
+    /** Returns a hash of the checksums that {@code hash} covers, followed by {@code checksum}. */
+    public static long extendHash(long hash, long checksum) {
+        return Hashing.mix64(hash + Hashing.GAMMA + checksum);
+    }
+
+    /** Returns the CRC32C of bytes that are never modified in place. */
+    public static long computeCrc(byte[] bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
+    }
 
     /** Returns the term of {@code value}, or of a difference of two values, which lies within one unit at {@code byteOffset}. */
     public static long weighPart(long byteOffset, long value) {

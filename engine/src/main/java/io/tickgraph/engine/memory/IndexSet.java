@@ -135,6 +135,11 @@ public final class IndexSet implements CheckedState {
         setWord(index >>> WORD_SHIFT, words[index >>> WORD_SHIFT] ^ (1L << index));
     }
 
+    /** Returns the checksum, which depends only on the members and the capacity. */
+    public long getChecksum() {
+        return checksum;
+    }
+
     public int getWordCount() {
         return words.length;
     }

@@ -50,6 +50,9 @@ final class ColumnarExecutor implements ShardExecutor {
     /** The hash of the globals of {@link #lastView}. After a mismatch, the next tick is not prepared. */
     private long lastViewHash;
 
+    /** The result of {@link #hashAuxiliaryState} after the last tick or the restore. A capture must have the same. */
+    private long auxiliaryHash;
+
     /** Set while the state is being modified, so it remains set after an exception. */
     private boolean inconsistent;
 
@@ -83,6 +86,7 @@ final class ColumnarExecutor implements ShardExecutor {
         state.addCheckedState("last tick", lastTick);
         state.addCheckedState("next wake tick", nextWakeTick);
         state.addCheckedState("output of early updates", output);
+        auxiliaryHash = hashAuxiliaryState();
     }
 
     @Override
@@ -131,9 +135,11 @@ final class ColumnarExecutor implements ShardExecutor {
         nextWakeTick.set(findNextWakeTick());
         lastView = view;
         lastViewHash = Checksums.weighWords(view.globals());
+        auxiliaryHash = hashAuxiliaryState();
         return new TickResult(
                 signals.encodeOutbox(),
                 state.getDigest(),
+                NetEffects.appliesTo(model) ? auxiliaryHash : 0,
                 updater.drainContributions(),
                 (int) nextWakeTick.get(),
                 sentCount,
@@ -189,6 +195,10 @@ final class ColumnarExecutor implements ShardExecutor {
     public StateCapture captureState(boolean includeVertexIds) {
         byte[] auxiliaryState = accessState(this::encodeAuxiliaryState);
         verifyState();
+        if (hashAuxiliaryState() != auxiliaryHash) {
+            corruption = new CorruptStateException(graph.getShardIndex(), "state outside the digest");
+            throw corruption;
+        }
         return state.startCapture(includeVertexIds, auxiliaryState);
     }
 
@@ -245,6 +255,13 @@ final class ColumnarExecutor implements ShardExecutor {
         schedule.restoreState(input);
         signals.restoreState(input);
         nextWakeTick.set(findNextWakeTick());
+        auxiliaryHash = hashAuxiliaryState();
+    }
+
+    /** See {@link TickResult#auxiliaryHash}. State that captures omit must stay out, since a restore changes it. */
+    private long hashAuxiliaryState() {
+        long hash = Checksums.extendHash(state.hashAuxiliaryColumns(), schedule.hashState());
+        return Checksums.extendHash(hash, signals.hashState());
     }
 
     private int getLastTick() {

@@ -88,6 +88,11 @@ final class ShardSchedule {
         requests.writeTo(output);
     }
 
+    /** Returns a hash of what {@link #writeState} writes. */
+    long hashState() {
+        return requests.getChecksum();
+    }
+
     void restoreState(ByteReader input) {
         requests.readFrom(input, vertexCount);
     }

@@ -12,6 +12,7 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.ShardState;
@@ -253,6 +254,11 @@ public final class BroadcastSender implements Sender {
     }
 
     @Override
+    public long hashState() {
+        return Checksums.extendHash(Checksums.extendHash(0, senders.getChecksum()), onceSenders.getChecksum());
+    }
+
+    @Override
     public void restoreState(ByteReader input, Workspace workspace) {
         senders.readFrom(input, graph.getVertexCount());
         onceSenders.readFrom(input, graph.getVertexCount());
@@ -287,6 +293,7 @@ public final class BroadcastSender implements Sender {
             calls.resolveCalls(senders, onceSenderCount.get() > 0 ? onceSenders : null);
             if (encodesNetEffects) {
                 calls.clearNewPayloadFlags(); // Only the last payload is compared with the stored one.
+                calls.discardUnsentPayloads();
             }
             payloads.flagNewPayloads(calls, buffers.payloads(), workspace);
             calls.retainCalls(EFFECTIVE_CALLS);

@@ -38,6 +38,8 @@ final class CallList {
     static final int TOGGLES = createSelector(flags -> hasFlag(flags, IS_MEMBER) != hasFlag(flags, WAS_MEMBER));
 
     private static final int NEW_PAYLOADS = createSelector(flags -> hasFlag(flags, NEW_PAYLOAD));
+    private static final int UNSENT_PAYLOADS =
+            createSelector(flags -> hasFlag(flags, HAS_PAYLOAD) && !hasFlag(flags, IS_MEMBER | ONCE));
     private static final long[][] NO_COLUMNS = new long[0][];
 
     private final IndexList calls = new IndexList();
@@ -209,10 +211,19 @@ final class CallList {
 
     /** Clears {@link #NEW_PAYLOAD}, which {@link #resolveCalls} sets if a call replaces the payload of an earlier one. */
     void clearNewPayloadFlags() {
-        if (mayMatch(NEW_PAYLOADS)) {
+        clearFlag(NEW_PAYLOADS, NEW_PAYLOAD);
+    }
+
+    /** Clears {@link #HAS_PAYLOAD} in each resolved call that stops a broadcast, and has the payload of an earlier call. */
+    void discardUnsentPayloads() {
+        clearFlag(UNSENT_PAYLOADS, HAS_PAYLOAD);
+    }
+
+    private void clearFlag(int selector, int flag) {
+        if (mayMatch(selector)) {
             int[] values = calls.getValues();
             for (int index = 0; index < getSize(); index++) {
-                values[index] &= ~NEW_PAYLOAD;
+                values[index] &= ~(((selector >>> values[index]) & 1) * flag);
                 presentFlags |= 1 << values[index];
             }
         }

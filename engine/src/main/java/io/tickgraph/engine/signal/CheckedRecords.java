@@ -2,13 +2,13 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
-import java.util.zip.CRC32C;
+import io.tickgraph.engine.memory.Checksums;
 
 /** Encoded records that are kept between ticks. */
 final class CheckedRecords implements CheckedState {
     private final CheckedLong recordCount;
     private byte[] bytes = new byte[0];
-    private long checksum = computeChecksum(bytes);
+    private long checksum = Checksums.computeCrc(bytes);
     private boolean corrupt;
 
     CheckedRecords(CheckedParts parts) {
@@ -17,8 +17,12 @@ final class CheckedRecords implements CheckedState {
 
     void setRecords(byte[] records, int count) {
         bytes = records;
-        checksum = computeChecksum(records);
+        checksum = Checksums.computeCrc(records);
         recordCount.set(count);
+    }
+
+    long getChecksum() {
+        return checksum;
     }
 
     long getSize() {
@@ -33,7 +37,7 @@ final class CheckedRecords implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return !corrupt && checksum == computeChecksum(bytes);
+        return !corrupt && checksum == Checksums.computeCrc(bytes);
     }
 
     @Override
@@ -41,11 +45,5 @@ final class CheckedRecords implements CheckedState {
         if (bytes.length > 0) {
             bytes[(int) (bitIndex / Byte.SIZE % bytes.length)] ^= (byte) (1 << (int) (bitIndex % Byte.SIZE));
         }
-    }
-
-    private static long computeChecksum(byte[] records) {
-        var crc = new CRC32C();
-        crc.update(records);
-        return crc.getValue();
     }
 }

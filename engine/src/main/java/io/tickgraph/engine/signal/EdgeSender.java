@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphShard;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,11 @@ public final class EdgeSender implements Sender {
     public void writeState(ByteWriter output) {
         output.writeVarint(localSignals.getSize());
         output.writeBytes(localSignals.getVerifiedBytes());
+    }
+
+    @Override
+    public long hashState() {
+        return Checksums.extendHash(localSignals.getSize(), localSignals.getChecksum());
     }
 
     @Override

@@ -1,9 +1,12 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -27,6 +30,7 @@ final class RemoteRepeats {
         private final IndexList added = new IndexList();
         private final IndexList removedTargets = new IndexList();
         private final IndexList addedTargets = new IndexList();
+        private long[] removedWords = LongArrays.EMPTY_ARRAY;
     }
 
     private final GraphShard graph;
@@ -35,6 +39,12 @@ final class RemoteRepeats {
     private final Broadcasts broadcasts;
     private final IndexSet groups;
     private final CheckedLong groupCount;
+
+    /**
+     * The result of {@link #hashPayloads} for the members of {@link #groups}. The checksums of the stored payloads cannot
+     * replace it, because a restore changes their base and drops those of stopped broadcasts.
+     */
+    private final CheckedLong payloadHash = new CheckedLong();
 
     /** The source shards that may have members of {@link #groups}. */
     private final IndexSet repeatingShards;
@@ -57,6 +67,9 @@ final class RemoteRepeats {
         groupTargets = GroupTargets.supportsType(type) ? parts.addPart(new GroupTargets(graph, arena)) : null;
         repeatingShards = parts.addPart(new IndexSet(graph.getShardCount()));
         continuedShards = parts.addPart(new IndexSet(graph.getShardCount()));
+        if (format.getWordCount() > 0) {
+            parts.addPart(payloadHash);
+        }
     }
 
     Broadcasts getBroadcasts() {
@@ -121,9 +134,17 @@ final class RemoteRepeats {
         output.writeGaps(scratch.getValues(), 0, scratch.getSize());
         long[] words = new long[Math.multiplyExact(scratch.getSize(), format.getWordCount())];
         broadcasts.loadPayloads(scratch.getValues(), 0, scratch.getSize(), words);
+        if (hashPayloads(scratch.getValues(), scratch.getSize(), words) != payloadHash.get()) {
+            throw new CorruptStateException(graph.getShardIndex(), "payloads of repeating broadcasts");
+        }
         for (int position = 0; position < words.length; position++) {
             output.writeFixed(words[position], format.getWordBytes(position % format.getWordCount()));
         }
+    }
+
+    /** Returns a hash of what {@link #writeState} writes. */
+    long hashState() {
+        return Checksums.extendHash(payloadHash.get(), groups.getChecksum());
     }
 
     void restoreState(ByteReader input) {
@@ -134,6 +155,7 @@ final class RemoteRepeats {
         input.readGaps(0, graph.getGroupCount(), restored.getSources().resize(count), 0, count);
         format.readPayloads(input, restored.getWords(), 0, count);
         broadcasts.addSources(restored.getSources().getValues(), count, restored.getWords());
+        payloadHash.set(hashPayloads(restored.getSources().getValues(), count, restored.getWords()));
     }
 
     private void toggleGroups(@Nullable Inbox inbox, Workspace workspace) {
@@ -158,6 +180,27 @@ final class RemoteRepeats {
     private void toggleBlock(IndexList list, int start, int end) {
         groups.toggleAndSplit(list.getValues(), start, end, buffers.removed, buffers.added);
         groupCount.add(buffers.added.getSize() - buffers.removed.getSize());
+        if (format.getWordCount() > 0) {
+            // With payloads, only startGroups adds groups.
+            int[] removed = buffers.removed.getValues();
+            int count = buffers.removed.getSize();
+            buffers.removedWords = LongArrays.grow(buffers.removedWords, count * format.getWordCount());
+            broadcasts.loadPayloads(removed, 0, count, buffers.removedWords);
+            payloadHash.add(-hashPayloads(removed, count, buffers.removedWords));
+        }
+    }
+
+    /** Returns the sum of a term per payload word of the first {@code count} of {@code sources}. */
+    private long hashPayloads(int[] sources, int count, long[] words) {
+        int wordCount = format.getWordCount();
+        long sum = 0;
+        for (int word = 0; word < wordCount; word++) {
+            for (int index = 0; index < count; index++) {
+                long salt = ((long) sources[index] * wordCount + word) * Hashing.GAMMA;
+                sum += Hashing.mix64(salt + words[index * wordCount + word]);
+            }
+        }
+        return sum;
     }
 
     /** Starts the listed broadcasts. One that already repeats is stopped first, with its previous payload. */
@@ -175,6 +218,7 @@ final class RemoteRepeats {
             batch.appendSources(starts.getValues(), start, count);
             System.arraycopy(buffers.startWords, start * wordCount, batch.words, 0, count * wordCount);
             broadcasts.storePayloads(batch.sources, count, batch.words);
+            payloadHash.add(hashPayloads(batch.sources, count, batch.words));
             if (inbox != null) {
                 inbox.deliverRows(1, workspace);
             }

@@ -47,6 +47,9 @@ sealed interface Sender permits BroadcastSender, EdgeSender {
     /** Writes the state that is not in columns. */
     void writeState(ByteWriter output);
 
+    /** Returns a hash of what {@link #writeState} writes. */
+    long hashState();
+
     /** Reads what {@link #writeState} wrote, after the columns were restored and {@link #beginTick} was called. */
     void restoreState(ByteReader input, Workspace workspace);
 }

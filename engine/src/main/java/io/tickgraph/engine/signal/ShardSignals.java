@@ -6,6 +6,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
@@ -195,6 +196,15 @@ public final class ShardSignals {
         for (SignalChannel channel : channels) {
             channel.writeState(output, Workspace.getCurrent());
         }
+    }
+
+    /** Returns a hash of what {@link #writeState} writes. */
+    public long hashState() {
+        long hash = 0;
+        for (SignalChannel channel : channels) {
+            hash = Checksums.extendHash(hash, channel.hashState());
+        }
+        return hash;
     }
 
     /** Reads what {@link #writeState} wrote for the same signal types or a prefix of them. */

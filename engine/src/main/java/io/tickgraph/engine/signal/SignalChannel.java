@@ -5,6 +5,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
@@ -177,6 +178,12 @@ final class SignalChannel {
         inbox.flags.getNonWaking().writeTo(output);
         sender.writeState(output);
         repeats.writeState(output, workspace.sources);
+    }
+
+    /** Returns a hash of what {@link #writeState} writes. */
+    long hashState() {
+        long hash = Checksums.extendHash(0, inbox.flags.getNonWaking().getChecksum());
+        return Checksums.extendHash(Checksums.extendHash(hash, sender.hashState()), repeats.hashState());
     }
 
     void restoreState(ByteReader input, Workspace workspace) {

@@ -3,6 +3,7 @@ package io.tickgraph.engine.state;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,11 +14,13 @@ import java.util.List;
 /**
  * Writes a capture, one {@link RowGroup} at a time. Equal states give equal bytes.
  *
+ * @param auxiliaryCrc of {@code auxiliaryState}, which waits on the heap until the columns are written
  * @param remainingChecksums for each column, the checksum of the pages that have not been written yet
  */
 record CaptureWriter(
         CaptureHeader header,
         byte[] auxiliaryState,
+        long auxiliaryCrc,
         GraphShard graph,
         List<StateColumn> columns,
         long[] remainingChecksums,
@@ -51,6 +54,9 @@ record CaptureWriter(
 
     /** Precedes the last block, without which a capture cannot be restored. */
     private void verifyChecksums() {
+        if (Checksums.computeCrc(auxiliaryState) != auxiliaryCrc) {
+            throw new CorruptStateException(graph.getShardIndex(), "auxiliary state of a capture");
+        }
         for (StateColumn column : columns) {
             if (remainingChecksums[column.getIndex()] != 0) {
                 throw new CorruptStateException(

@@ -42,7 +42,10 @@ public final class FieldColumn extends StateColumn {
             NativeArena arena) {
         super(name, field.index(), vertexCount, field.type().getSizeBytes(), arena);
         enableAccessTracking();
-        enableCompactStorage();
+        if (digest != null) {
+            // The checksums of a derived timer are compared, so its element size must not depend on earlier values.
+            enableCompactStorage();
+        }
         this.field = field;
         this.digest = digest;
         this.undoLog = undoLog;

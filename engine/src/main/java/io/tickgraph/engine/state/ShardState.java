@@ -7,6 +7,7 @@ import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
@@ -99,6 +100,16 @@ public final class ShardState {
         return digest.get();
     }
 
+    /** Returns a hash of the columns outside the digest: derived timers and payloads. */
+    public long hashAuxiliaryColumns() {
+        long hash = 0;
+        for (int index = fields.length; index < columns.size(); index++) {
+            StateColumn column = columns.get(index);
+            hash = Checksums.extendHash(hash, column.isAllocated() ? column.sumChecksums() : 0);
+        }
+        return hash;
+    }
+
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
         long writeCount = countWrites();
@@ -133,6 +144,7 @@ public final class ShardState {
         return new CaptureWriter(
                 header,
                 auxiliaryState,
+                Checksums.computeCrc(auxiliaryState),
                 graph,
                 columns,
                 columns.stream().mapToLong(StateColumn::sumChecksums).toArray(),

@@ -110,6 +110,10 @@ class EpidemicDifferentialTest extends ModelTestBase {
                 graph,
                 forks,
                 "stages from the ticks " + Arrays.toString(stageTicks) + " of\n" + text);
+        if (seed % 5 == 0) { // The restores are slow.
+            AuxiliaryHashes.assertIndependentOfRestores(
+                    graph, getGraphPath(0), OutputRecorder.loadLineage(graph, forks), text);
+        }
     }
 
     private static boolean hasActivations(ModelDefinition model) {

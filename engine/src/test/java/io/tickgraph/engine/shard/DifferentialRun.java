@@ -144,6 +144,7 @@ final class DifferentialRun implements AutoCloseable {
             assertArrayEquals(expected.contributions(), actual.contributions(), "contributions" + location);
             assertEquals(expected.nextWakeTick(), actual.nextWakeTick(), "nextWakeTick" + location);
             assertEquals(expected.digest(), actual.digest(), "digest" + location);
+            assertEquals(expected.auxiliaryHash(), actual.auxiliaryHash(), "auxiliaryHash" + location);
             assertEquals(expected.signalsSent(), actual.signalsSent(), "signalsSent" + location);
             assertEquals(expected.signalsApplied(), actual.signalsApplied(), "signalsApplied" + location);
         });

@@ -71,6 +71,17 @@ final class NetEffectsTest {
     }
 
     @Test
+    void ignoresPayloadsOfBroadcastsThatStopInTheSameUpdate() throws IOException {
+        compareDeferringModel(builder -> {
+            SignalType type = builder.addSignalType("level", 1).buildCombined(Combiner.of(Reduction.SUM));
+            return vertex -> {
+                vertex.startBroadcast(type, 1 + vertex.getTick());
+                vertex.stopBroadcast(type);
+            };
+        });
+    }
+
+    @Test
     void ignoresBlocksThatSkipAdditionsOfZero() throws IOException {
         compareExecutions(graph -> defineProgram(graph.graph(), 1, builder -> {
             Counter counter = addGroupedCounter(builder);

@@ -38,7 +38,8 @@ final class TickHashes {
         long hash = extendAll(
                 previous.hash(),
                 tick,
-                result.digest(),
+                // A sum, so that an auxiliaryHash of 0 gives the positions of format versions 1 to 3.
+                result.digest() + result.auxiliaryHash(),
                 result.nextWakeTick(),
                 sent.signalCount(),
                 sent.batchHash(),
