@@ -300,6 +300,7 @@ final class TrackingEngine implements Engine {
                     return new TickResult(
                             tick.outbox(),
                             tick.digest(),
+                            tick.auxiliaryHash(),
                             tick.contributions(),
                             tick.nextWakeTick(),
                             tick.signalsSent(),
@@ -372,6 +373,7 @@ final class TrackingEngine implements Engine {
         return new TickResult(
                 tick.outbox(),
                 digest,
+                tick.auxiliaryHash(),
                 contributions,
                 tick.nextWakeTick(),
                 tick.signalsSent(),

@@ -38,7 +38,7 @@ final class AuxiliaryHashTest {
     Path directory;
 
     /** Declares what it needs, and returns the call of a vertex with an operand of 0 or 1. */
-    private interface StateChange extends Function<ModelBuilder, ObjIntConsumer<Vertex>> {}
+    interface StateChange extends Function<ModelBuilder, ObjIntConsumer<Vertex>> {}
 
     static Stream<Named<StateChange>> listChanges() {
         return Stream.of(
