@@ -35,7 +35,9 @@ Extending the digest would have changed published values.
 **Test.** `AuxiliaryHashTest` and `TickHashesTest`. Against false differences, `DifferentialRun` compares the hash under restores, early work, forks, cross-checking and other block lengths,
 and `EpidemicDifferentialTest` under restores after every tick and another thread count. `NetEffectsTest.ignoresPayloadsOfBroadcastsThatStopInTheSameUpdate` shows the second case above.
 
-**Cost.** COST
+**Cost.** Per tick, a sum of one checksum per 512 vertices for each timer or payload column; and a hash per payload word of each incoming repeating broadcast that starts or stops.
+A local `endemic` run of a million people took 43, 37 and 57 s of CPU time before, and 34, 38 and 45 s after, alternating on a loaded machine, so the noise hides any difference. One longer pair
+took 87 and 97 s. Workloads with payloads were not measured. Runs of earlier versions remain without the comparison.
 
 The checksums are linear: one or two flipped bits always change them, but many differences can cancel by chance. A jar whose deferred update would change a derived timer or a wake flag breaks
 its promise, and now fails at that tick. A miscalculation in the encoder of a capture, after these checks, is found only by a replay of later records.
