@@ -23,8 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 
 /**
  * Refuses an upgrade that would lose output rows or snapshots. Those that are not stored can be obtained only by executing
@@ -58,14 +56,12 @@ public final class UpgradeCheck {
         if (!Files.isDirectory(commitLogDirectory)) {
             return;
         }
-        try (Stream<Path> memberDirectories = Files.list(commitLogDirectory)) {
-            for (Path directory : memberDirectories.toList()) {
-                for (ClusterState state : readEarlierState(directory, clusterId)) {
-                    checkState(state);
-                    if (!"1".equals(System.getenv(LOST_SNAPSHOTS_VARIABLE))) {
-                        checkSnapshots(state, DataDirectory.getStorePath(dataDirectory), hasCopy);
-                    }
-                }
+        // A log with a value of the current format has been upgraded already.
+        for (ClusterState state : StoredState.readStates(
+                commitLogDirectory, clusterId, new ClusterStateMachine(), ClusterStateMachine::hasCurrentFormat)) {
+            checkState(state);
+            if (!"1".equals(System.getenv(LOST_SNAPSHOTS_VARIABLE))) {
+                checkSnapshots(state, DataDirectory.getStorePath(dataDirectory), hasCopy);
             }
         }
     }
@@ -166,23 +162,6 @@ public final class UpgradeCheck {
     private static GraphManifest parseManifest(ClusterState state, RunRecord run) {
         return GraphManifest.parseJson(
                 state.findGraph(run.getSpec().graphId()).orElseThrow().manifestJson());
-    }
-
-    /** Returns nothing for a log that this release has written to, or a damaged one, which the commit log reports. */
-    private static List<ClusterState> readEarlierState(Path memberDirectory, long clusterId) {
-        try {
-            return StoredState.readState(
-                            memberDirectory,
-                            clusterId,
-                            new ClusterStateMachine(),
-                            ClusterStateMachine::hasCurrentFormat)
-                    .stream()
-                    .toList();
-        } catch (IOException | RuntimeException exception) {
-            LoggerFactory.getLogger(UpgradeCheck.class)
-                    .warn("Cannot check {} for an upgrade: {}", memberDirectory, exception.toString());
-            return List.of();
-        }
     }
 
     /** Considers the scenarios of the ticks after {@code storedTick}, up to {@code lastTick}. */

@@ -2,9 +2,13 @@ package io.tickgraph.server.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,19 +22,46 @@ class StoredStateTest {
     /** The larger count causes a snapshot. */
     @ParameterizedTest
     @ValueSource(ints = {3, 100})
-    void readsStateOfStoppedMember(int valueCount) throws Exception {
+    void readsStateOfStoppedMemberOnlyIfItHasJoined(int valueCount) throws Exception {
         try (var cluster = TestCluster.createRunning(directory, 1)) {
             cluster.commitValues("A", valueCount);
-            Optional<List<Long>> expectedState = Optional.of(cluster.getLog("A").getLocalState());
+            List<Long> expectedState = cluster.getLog("A").getLocalState();
+            Path memberDirectory = cluster.getDirectory("A").resolve(cluster.waitUntilVoting("A"));
             cluster.stop("A");
-            Path memberDirectory = cluster.getDirectory("A");
-            long clusterId = cluster.credentials.clusterId();
-            assertEquals(
-                    expectedState,
-                    StoredState.readState(memberDirectory, clusterId, new ValueListMachine(), _ -> false));
-            assertEquals(
-                    Optional.empty(),
-                    StoredState.readState(memberDirectory, clusterId, new ValueListMachine(), _ -> true));
+            assertEquals(List.of(expectedState), readStates(cluster, _ -> false));
+            assertEquals(List.of(), readStates(cluster, _ -> true));
+
+            // Under a new id, the directory equals that of a member that is still copying the log.
+            Files.move(memberDirectory, memberDirectory.resolveSibling(MemberIds.generateId("A")));
+            assertEquals(List.of(), readStates(cluster, _ -> false));
         }
+    }
+
+    @Test
+    void ignoresReplacedMemberThatWasNotDeleted() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.commitValues("B", 3);
+            String replacedId = cluster.waitUntilVoting("A");
+            cluster.stop("A");
+            cluster.backUpDisk("A");
+            cluster.commitValues("B", 3);
+            cluster.start("A");
+            TestCluster.waitUntil(
+                    "A has a new member", () -> !cluster.waitUntilVoting("A").equals(replacedId));
+            cluster.stop("A");
+            Files.move(
+                    directory.resolve("A.backup/commit-log").resolve(replacedId),
+                    cluster.getDirectory("A").resolve(replacedId));
+
+            assertEquals(List.of(List.of(0L, 1L, 2L, 3L, 4L, 5L)), readStates(cluster, _ -> false));
+            assertEquals(
+                    List.of(),
+                    readStates(cluster, command -> ByteBuffer.wrap(command).getLong() == 5));
+        }
+    }
+
+    private static List<List<Long>> readStates(TestCluster cluster, Predicate<byte[]> isExcluded) throws IOException {
+        return StoredState.readStates(
+                cluster.getDirectory("A"), cluster.credentials.clusterId(), new ValueListMachine(), isExcluded);
     }
 }
