@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,9 +46,13 @@ class StoredStateTest {
             cluster.stop("A");
             cluster.backUpDisk("A");
             cluster.commitValues("B", 3);
+            cluster.wipeDisk("A");
             cluster.start("A");
+            var request = new PeerRequest.GetStatus(Map.of());
             TestCluster.waitUntil(
-                    "A has a new member", () -> !cluster.waitUntilVoting("A").equals(replacedId));
+                    "A has stored its admission",
+                    () -> cluster.callVoter("A", request, PeerReply.Status.class)
+                            .isVoting());
             cluster.stop("A");
             Files.move(
                     directory.resolve("A.backup/commit-log").resolve(replacedId),
