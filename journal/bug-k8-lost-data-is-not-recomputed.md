@@ -25,5 +25,6 @@ by a shorter one. Such a repair could itself differ, and so withdraw further tic
 
 **Test.** `StoredHistoryTest.restoresHistoryBlobThatCrossesAForkPoint`. `ModelJarTest.recoversSchemaOfStoredJarWithoutTheFileThatItRead` has an expected failure
 for case 1, and `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` shows case 2: the fork fails with the reason.
+`SuspectRunRepairTest.recomputesRowsBeforeTheSuspectTick` has an expected failure for case 3.
 
 **Cost.** One recomputation per scenario of such a blob.

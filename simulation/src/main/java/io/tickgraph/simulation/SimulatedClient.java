@@ -95,18 +95,7 @@ final class SimulatedClient {
     /** Checks that the output parts of every run hold each row exactly once. */
     void checkOutputs() {
         for (RunRecord run : cluster.commitLog.getState().runs()) {
-            var hashes = new long[workload.expectedOutputHashes.length];
-            for (Archive.OutputPart part : run.archive().outputParts()) {
-                ByteBuffer content = ByteBuffer.wrap(decompressPart(part));
-                while (content.hasRemaining()) {
-                    int tick = content.getInt(content.position() + Integer.BYTES);
-                    var rows = new byte
-                            [content.position(content.position() + 2 * Integer.BYTES)
-                                    .getInt()];
-                    content.get(rows);
-                    hashes[tick] += tick <= part.lastTick() ? workload.hashRows(rows) : 0;
-                }
-            }
+            long[] hashes = hashOutputs(run.archive());
             world.checkInvariant(
                     Arrays.equals(hashes, workload.expectedOutputHashes),
                     () -> "Outputs: run " + run.id() + " has wrong rows in tick "
@@ -115,6 +104,23 @@ final class SimulatedClient {
                     OutputCoverage.findDefect(run).isEmpty(),
                     () -> "Outputs: the parts of run " + run.id() + " do not cover " + OutputCoverage.findDefect(run));
         }
+    }
+
+    /** Returns, by tick, the hash of the rows in the output parts of {@code archive}. */
+    long[] hashOutputs(Archive archive) {
+        var hashes = new long[workload.expectedOutputHashes.length];
+        for (Archive.OutputPart part : archive.outputParts()) {
+            ByteBuffer content = ByteBuffer.wrap(decompressPart(part));
+            while (content.hasRemaining()) {
+                int tick = content.getInt(content.position() + Integer.BYTES);
+                var rows = new byte
+                        [content.position(content.position() + 2 * Integer.BYTES)
+                                .getInt()];
+                content.get(rows);
+                hashes[tick] += tick <= part.lastTick() ? workload.hashRows(rows) : 0;
+            }
+        }
+        return hashes;
     }
 
     private byte[] decompressPart(Archive.OutputPart part) {

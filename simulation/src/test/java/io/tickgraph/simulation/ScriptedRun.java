@@ -21,7 +21,7 @@ final class ScriptedRun implements AutoCloseable {
 
     final World world;
     final SimulatedCluster cluster;
-    private final SimulatedClient client;
+    final SimulatedClient client;
 
     ScriptedRun(long seed, int variant, int machineCount) {
         this(seed, Workload.getVariant(variant), machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES);

@@ -1,0 +1,77 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.OutputCoverage;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.storage.BlobFiles;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A run loses all copies of its output parts, and their repair makes a tick suspect. */
+class SuspectRunRepairTest {
+    /** An epidemic with output rows, which the protocol treats as a jar. */
+    private static final Workload WORKLOAD = Workload.getVariant(31, true);
+
+    private static final int SUSPECT_TICK = findTickWithRows(9);
+
+    @ParameterizedTest(name = "machineCount={0}")
+    @ValueSource(ints = {1, 3})
+    void recomputesRowsBeforeTheSuspectTick(int machineCount) throws IOException {
+        try (var script = createSuspectRun(machineCount)) {
+            script.runFor(120 * SECOND_NANOS);
+
+            expectFailure(AssertionError.class, "No worker holds", () -> assertTrustedRows(script));
+        }
+    }
+
+    private static int findTickWithRows(int minTick) {
+        return IntStream.rangeClosed(minTick, WORKLOAD.spec.finalTick())
+                .filter(tick -> WORKLOAD.expectedOutputHashes[tick] != 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static ScriptedRun createSuspectRun(int machineCount) throws IOException {
+        var script = new ScriptedRun(1, WORKLOAD, machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES);
+        script.finishRuns();
+        script.cluster.checker.isEnabled = false; // It rejects every failed run.
+        script.cluster.engine.outputsByTick.put(SUSPECT_TICK, new byte[0]);
+        script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
+        script.runUntil("the suspect tick", () -> script.getRun(1).lifecycle().isSuspect(SUSPECT_TICK));
+        assertTrue(
+                script.getRun(1).archive().outputParts().stream()
+                        .anyMatch(part -> part.firstTick() < SUSPECT_TICK && part.lastTick() >= SUSPECT_TICK),
+                "No part has both trusted and suspect ticks");
+        return script;
+    }
+
+    private static void assertTrustedRows(ScriptedRun script) {
+        RunRecord run = script.getRun(1);
+        assertEquals(OptionalInt.of(SUSPECT_TICK), run.lifecycle().firstSuspectTick());
+        Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
+        for (Archive.OutputPart part : archive.outputParts()) {
+            assertTrue(
+                    script.cluster.workers.stream()
+                            .anyMatch(worker ->
+                                    worker.disk.getDurableFiles("blobs").containsKey(BlobFiles.getPath(part.blob()))),
+                    "No worker holds " + part);
+        }
+        long[] expectedHashes = Arrays.copyOf(WORKLOAD.expectedOutputHashes, SUSPECT_TICK);
+        assertTrue(Arrays.stream(expectedHashes).anyMatch(hash -> hash != 0));
+        assertArrayEquals(expectedHashes, Arrays.copyOf(script.client.hashOutputs(archive), SUSPECT_TICK));
+        assertEquals(Optional.empty(), OutputCoverage.findDefect(run));
+        assertEquals(List.of(), script.cluster.commitLog.getState().getRecomputations(1));
+    }
+}
