@@ -10,7 +10,7 @@ import java.util.List;
  * @param heapBytes the limit of the worker's heap, which holds the signals between shards
  * @param processLimitBytes the limit for the sum of the runs' {@link RunUsage#processBytes}; 0 from the kernel's kill
  *     of the only run's process beside other runs of the machine until that run is pre-empted
- * @param runs the runs of which this worker holds files or executors
+ * @param runs the runs of which this worker holds files or executors, or had files when it measured {@code freeDiskBytes}
  * @param hasDiskFault whether its disk fails for another cause than lack of space
  */
 public record WorkerCapacity(

@@ -39,6 +39,7 @@ final class ClusterCapacity {
     final int slotCount;
     final ProcessMemory processes;
 
+    private final long[] sortedDiskBytes;
     private final int diskMachineCount;
     private final Map<String, Integer> machineIndexesByWorker = new HashMap<>();
 
@@ -46,7 +47,11 @@ final class ClusterCapacity {
         machines = Machine.listMachines(usableWorkers);
         processes = new ProcessMemory(usableWorkers);
         memoryBytes = machines.stream().mapToLong(Machine::memoryBytes).sum();
-        diskBytes = machines.stream().mapToLong(Machine::getDiskCapacityBytes).sum();
+        sortedDiskBytes = machines.stream()
+                .mapToLong(Machine::getDiskCapacityBytes)
+                .sorted()
+                .toArray();
+        diskBytes = Arrays.stream(sortedDiskBytes).sum();
         slotCount = machines.stream().mapToInt(Machine::slotCount).sum();
         diskMachineCount = (int) machines.stream()
                 .filter(machine -> machine.getDiskCapacityBytes() >= MIN_USABLE_DISK_BYTES)
@@ -83,7 +88,7 @@ final class ClusterCapacity {
 
     /** Returns the disk to reserve for one copy of the run's checkpoints and logs. */
     long getDiskDemand(RunRecord run) {
-        long limitBytes = (long) (MAX_ESTIMATED_DISK_FRACTION * diskBytes / getCopyCount(run));
+        long limitBytes = (long) (MAX_ESTIMATED_DISK_FRACTION * computeDiskBytesPerCopy(run));
         if (run.activity().timings().tickCount() >= MEASURED_TICK_COUNT
                 && run.lifecycle().suspension() != Lifecycle.Suspension.REPLICAS) {
             // The final snapshot, and room for the files to double.
@@ -97,6 +102,12 @@ final class ClusterCapacity {
                         run.submission().admission().minDiskBytes(),
                         run.getSpec().sumStateBytes()),
                 Math.min((long) (DISK_SLACK_FACTOR * estimateDiskBytes(run)), limitBytes));
+    }
+
+    /** Returns the size to which one copy could grow on idle disks, also if only the copies that a commit requires fit. */
+    private double computeDiskBytesPerCopy(RunRecord run) {
+        int index = sortedDiskBytes.length - run.submission().getRequiredCopyCount();
+        return Math.max((double) diskBytes / getCopyCount(run), index < 0 ? 0 : (double) sortedDiskBytes[index]);
     }
 
     /** Returns the estimate for one copy. A run without workers may get all machines. */

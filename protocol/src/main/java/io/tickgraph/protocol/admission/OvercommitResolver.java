@@ -99,6 +99,7 @@ public final class OvercommitResolver {
                         .or(() -> new SnapshotEviction(state, capacity, timers)
                                 .planEviction(listStalledRuns(Stall.Resource.DISK)))
                         .or(this::resolveDiskExcess)
+                        .or(this::resolveDiskDeadlock)
                         .or(this::resolveBlockedEvacuation);
     }
 
@@ -160,10 +161,7 @@ public final class OvercommitResolver {
                 .toList();
         for (RunRecord run : excessiveRuns) {
             List<RunRecord> neighbours = activeRuns.stream()
-                    .filter(other -> other.id() != run.id()
-                            && !Collections.disjoint(
-                                    run.activity().workerNames(),
-                                    other.activity().workerNames()))
+                    .filter(other -> areNeighbours(run, other))
                     .filter(other -> !isStalled(other, Stall.Resource.DISK) || capacity.canStoreWhenIdle(other))
                     .toList();
             Optional<RunRecord> beneficiary = neighbours.stream()
@@ -195,6 +193,54 @@ public final class OvercommitResolver {
         return Optional.empty();
     }
 
+    /**
+     * Runs can fill the disks within their reservations, as when stored data has grown since their admission. The last one
+     * yields, or the last that is cheap to recompute, because the others can free only their spill files.
+     */
+    private Optional<Command> resolveDiskDeadlock() {
+        if (timers.isEvictionPending()) {
+            return Optional.empty();
+        }
+        List<RunRecord> stalledRuns = listStalledRuns(Stall.Resource.DISK);
+        List<RunRecord> candidates = stalledRuns.reversed().stream()
+                .filter(run -> !run.lifecycle().phase().isTerminal() && fillsDisk(run))
+                .sorted(Comparator.comparing(run -> !Preemption.isCheapToRecompute(run)))
+                .toList();
+        for (RunRecord run : candidates) {
+            Optional<RunRecord> beneficiary = stalledRuns.stream()
+                    .filter(other -> areNeighbours(run, other)
+                            && !other.lifecycle().isPausedByUser()
+                            && Preemption.comparePriorities(state, run, other) <= 0
+                            && capacity.canStoreWhenIdle(other)
+                            && timers.history.mayBenefit(other, run))
+                    .findFirst();
+            if (beneficiary.isPresent()) {
+                timers.recordSuspension(beneficiary.get(), run);
+                return Optional.of(suspendForDisk(
+                        run,
+                        Preemption.isCheapToRecompute(run)
+                                ? Lifecycle.Suspension.REPLICAS
+                                : Lifecycle.Suspension.EXECUTORS,
+                        "which run " + state.getUserRun(beneficiary.get()).id() + " lacks"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether the files of {@code run} exceed the free space of a working disk. */
+    private boolean fillsDisk(RunRecord run) {
+        return capacity.measureDiskBytes(run) > MIN_EXCESS_BYTES
+                && capacity.machines.stream()
+                        .anyMatch(machine ->
+                                machine.hasWorkingDisk() && machine.getDiskBytes(run) > machine.freeDiskBytes());
+    }
+
+    private static boolean areNeighbours(RunRecord run, RunRecord other) {
+        return other.id() != run.id()
+                && !Collections.disjoint(
+                        run.activity().workerNames(), other.activity().workerNames());
+    }
+
     /** A run that commits nothing keeps the spill files of its open ticks for as long as it has executors. */
     private boolean holdsSpillFilesAgainst(RunRecord run, RunRecord other) {
         return run.lifecycle().isActive()
@@ -206,14 +252,18 @@ public final class OvercommitResolver {
                                 && Preemption.comparePriorities(state, run, other) <= 0));
     }
 
-    /** The reservation grows by a quarter with each suspension, so that a run is suspended only a few times. */
     private Command suspendForDisk(RunRecord run, Lifecycle.Suspension level) {
+        return suspendForDisk(run, level, "which exceeds its estimate");
+    }
+
+    /** The reservation grows by a quarter with each suspension, so that a run is suspended only a few times. */
+    private Command suspendForDisk(RunRecord run, Lifecycle.Suspension level, String cause) {
         timers.delayResumption(run);
         long usedBytes = capacity.measureDiskBytes(run);
         Admission admission =
                 run.submission().admission().raiseDiskBytes(usedBytes * 5 / 4 / capacity.getCopyCount(run));
         String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
-                + " of disk, which exceeds its estimate";
+                + " of disk, " + cause;
         return new Command.Batch(List.of(
                 new Command.SetAdmission(run.id(), run.ownership().epoch(), admission),
                 preemption.createSuspension(run, level, reason)));

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A worker process: it sends heartbeats, and routes messages to its blob store and its runs. */
 public final class Worker implements Node {
@@ -169,12 +170,14 @@ public final class Worker implements Node {
     }
 
     private void sendHeartbeats() {
-        List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
+        // The bytes of a deleted run are missing from freeDiskBytes until the next measurement.
+        List<WorkerCapacity.RunUsage> usage = Stream.concat(runs.keySet().stream(), diskBytesByRun.keySet().stream())
+                .distinct()
                 .map(runId -> new WorkerCapacity.RunUsage(
                         runId,
                         services.memory().getExecutorBytes(runId),
                         diskBytesByRun.getOrDefault(runId, 0L),
-                        getSlot(runId).getPeakProcessBytes()))
+                        runs.containsKey(runId) ? getSlot(runId).getPeakProcessBytes() : 0))
                 .toList();
         var capacity = new WorkerCapacity(
                 settings.coreCount(),

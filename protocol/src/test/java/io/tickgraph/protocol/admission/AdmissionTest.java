@@ -532,6 +532,49 @@ class AdmissionTest {
         return runIds.stream().mapToLong(this::countPreemptions).sum();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, REPLICAS", "1, EXECUTORS"})
+    void preemptsTheLaterOfTwoRunsThatFillTheDiskWithinTheirReservations(
+            int versionAge, Lifecycle.Suspension expected) {
+        scenarioVersion -= versionAge;
+        submitRun("", Priority.NORMAL, 1, 120);
+        submitRun("", Priority.NORMAL, 1, 120);
+        stallTwoRunsWithinReservations(390);
+        assertActiveRuns(1);
+        assertEquals(expected, getSuspension(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NORMAL, 2", "HIGH, 1"})
+    void prefersAReproducibleRunOfTheSamePriorityToEndADiskDeadlock(Priority firstPriority, long expectedActiveId) {
+        submitRun("", firstPriority, 1, 120);
+        scenarioVersion--;
+        submitRun("", Priority.NORMAL, 1, 120);
+        stallTwoRunsWithinReservations(390);
+        assertActiveRuns(expectedActiveId);
+    }
+
+    @Test
+    void keepsRunsWithinTheirReservationsThatStallBesideFreeSpace() {
+        submitRun("", Priority.NORMAL, 1, 120);
+        submitRun("", Priority.NORMAL, 1, 120);
+        stallTwoRunsWithinReservations(0);
+        assertEquals(0, countPreemptions(1) + countPreemptions(2));
+    }
+
+    /** Stored data takes {@code storedMib} after the admission of runs 1 and 2, which then stall for 30 s with 300 MiB each. */
+    private void stallTwoRunsWithinReservations(long storedMib) {
+        scheduleRuns();
+        assertActiveRuns(1, 2);
+        otherDiskBytes = storedMib * MIB;
+        for (long runId = 1; runId <= 2; runId++) {
+            diskBytesByRun.put(runId, 300 * MIB);
+            fixture.updateRun(runId, StateFixture.createCommit(0, 1));
+            stallRun(runId, Stall.Resource.DISK);
+        }
+        runSchedulerFor(30);
+    }
+
     @Test
     void stopsRunWhoseOutputsFillTheDisk() {
         submitRun(1);
@@ -878,17 +921,32 @@ class AdmissionTest {
         scheduleRuns();
         RunSpec spec = createSpec(1, 100);
         fixture.applyCommand(new Command.SubmitRun("replicated", 0, spec, 3, Optional.empty()));
-        List<WorkerView> workers = LongStream.of(2000, 1999, 110)
+        scheduleRunsOnDisks(2000, 1999, 110);
+        assertActiveRuns(1, 2);
+    }
+
+    /** Each estimate exceeds the disks. The third disk is still freeing the files of an earlier run. */
+    @Test
+    void admitsOneOfTwoLargeRunsWhileOnlyTwoDisksHaveSpace() {
+        RunSpec spec = createSpec(1, 10).withTickLogBytes(200 * MIB);
+        for (String requestId : List.of("first", "second")) {
+            fixture.applyCommand(new Command.SubmitRun(requestId, 0, spec, 3, Optional.empty()));
+        }
+        scheduleRunsOnDisks(850, 849, 200);
+        assertActiveRuns(1);
+    }
+
+    private void scheduleRunsOnDisks(long... freeMibs) {
+        List<WorkerView> workers = LongStream.of(freeMibs)
                 .mapToObj(diskMib -> new WorkerView(
                         new NodeIdentity("worker-" + diskMib, "machine-" + diskMib, "address", 1),
                         true,
                         new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, MIB, diskMib * MIB, 1, 0, List.of())))
                 .toList();
-        AdmissionPlanner.planAdmissions(fixture.state, workers, timers, (_, _) -> List.of("worker-2000"), 0)
+        AdmissionPlanner.planAdmissions(fixture.state, workers, timers, (_, _) -> List.of("worker-" + freeMibs[0]), 0)
                 .commandsByRun()
                 .values()
                 .forEach(fixture::applyCommand);
-        assertActiveRuns(1, 2);
     }
 
     @Test
