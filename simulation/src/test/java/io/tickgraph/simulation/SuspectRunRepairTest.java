@@ -1,12 +1,12 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.OutputCoverage;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,7 +33,28 @@ class SuspectRunRepairTest {
         try (var script = createSuspectRun(machineCount)) {
             script.runFor(120 * SECOND_NANOS);
 
-            expectFailure(AssertionError.class, "No worker holds", () -> assertTrustedRows(script));
+            assertTrustedRows(script);
+        }
+    }
+
+    /** Repairs start after 1, 3 and 7 minutes, and each has one retry. */
+    @Test
+    void keepsTrustedTicksAndBacksOffWhileTheirRepairDiffers() throws IOException {
+        try (var script = createSuspectRun(3)) {
+            int wrongTick = findTickWithRows(1);
+            assertTrue(wrongTick < SUSPECT_TICK);
+            script.cluster.engine.outputsByTick.put(wrongTick, new byte[0]);
+            Archive archive = script.getRun(1).archive();
+            long firstRunId = script.cluster.commitLog.getState().nextRunId();
+            script.runFor(240 * SECOND_NANOS);
+
+            ClusterState state = script.cluster.commitLog.getState();
+            assertEquals(4, state.nextRunId() - firstRunId);
+            String failure = state.getRecomputations(1).getFirst().lifecycle().failure();
+            assertTrue(failure.contains("tick " + wrongTick + " differs"), failure);
+            assertEquals(
+                    OptionalInt.of(SUSPECT_TICK), script.getRun(1).lifecycle().firstSuspectTick());
+            assertEquals(archive, script.getRun(1).archive());
         }
     }
 
@@ -60,7 +82,7 @@ class SuspectRunRepairTest {
     private static void assertTrustedRows(ScriptedRun script) {
         RunRecord run = script.getRun(1);
         assertEquals(OptionalInt.of(SUSPECT_TICK), run.lifecycle().firstSuspectTick());
-        Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
+        Archive archive = run.getTrustedArchive();
         for (Archive.OutputPart part : archive.outputParts()) {
             assertTrue(
                     script.cluster.workers.stream()

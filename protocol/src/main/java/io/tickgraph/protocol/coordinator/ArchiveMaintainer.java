@@ -92,8 +92,8 @@ final class ArchiveMaintainer {
     boolean needsRepair(RunBlobs run) {
         return run.histories().stream().anyMatch(this::isLost)
                 || run.requestedSnapshots().stream().anyMatch(this::isSnapshotLost)
-                || (run.recomputesOutputs()
-                        && (run.hasOutputDefect() || run.outputParts().stream().anyMatch(this::isLost)));
+                || run.hasOutputDefect()
+                || run.trustedOutputParts().stream().anyMatch(this::isLost);
     }
 
     /** A run is repaired only while it is in the commit log. */
@@ -131,7 +131,7 @@ final class ArchiveMaintainer {
                 OutputCoverage.findUnsealedEnd(target).isEmpty()
                         && OutputCoverage.findDefect(target).isEmpty()
                         && OutputCoverage.findUnverifiedEnd(target).isEmpty()
-                        && target.listBlobs().outputParts().stream().noneMatch(catalog::isMissing);
+                        && target.listBlobs().trustedOutputParts().stream().noneMatch(catalog::isMissing);
             case HISTORY -> target.listBlobs().histories().stream().noneMatch(catalog::isMissing);
             case RECOVERY -> false; // The target's coordinator decides.
         };
@@ -148,7 +148,6 @@ final class ArchiveMaintainer {
         OutputCoverage.TickRange ticks = findTicksWithoutOutputs(run).orElse(null);
         if (ticks == null
                 || run.isInternal()
-                || !run.lifecycle().recomputesOutputs()
                 || !state.getRecomputations(run, Submission.Goal.OUTPUTS).isEmpty()
                 || state.getRecomputations(run.id()).stream()
                         .anyMatch(other ->
@@ -181,7 +180,7 @@ final class ArchiveMaintainer {
     }
 
     private Optional<OutputCoverage.TickRange> findTicksWithoutOutputs(RunRecord run) {
-        List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
+        List<Archive.OutputPart> lostParts = run.getTrustedArchive().outputParts().stream()
                 .filter(part -> isLost(part.blob()))
                 .toList();
         if (!lostParts.isEmpty()) {

@@ -23,7 +23,7 @@ public final class OutputCoverage {
         if (run.isInternal()) {
             return Optional.empty();
         }
-        Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
+        Archive archive = run.getTrustedArchive();
         int[] ticksWithRows = streamFrontiers(run, archive)
                 .mapToInt(Frontier::lastOutputTick)
                 .sorted()
@@ -53,7 +53,7 @@ public final class OutputCoverage {
      * parts, and no frontier shows whether they have rows.
      */
     public static Optional<TickRange> findUnverifiedEnd(RunRecord run) {
-        Archive archive = run.archive().truncateAfter(run.getLastTrustedTick());
+        Archive archive = run.getTrustedArchive();
         if (archive.outputParts().isEmpty()) {
             return Optional.empty();
         }
@@ -100,11 +100,12 @@ public final class OutputCoverage {
         return archive.replaceOutputs(firstTick, end.lastTick(), extendParts(lastParts, firstTick, end.lastTick()));
     }
 
-    /** Returns whether replacing the parts of {@code firstTick..lastTick} would remove rows of other ticks. */
-    static boolean splitsPart(Archive archive, int firstTick, int lastTick) {
-        return archive.outputParts().stream()
+    /** Returns whether replacing the parts of {@code firstTick..lastTick} would remove trusted rows of other ticks. */
+    static boolean splitsPart(RunRecord run, int firstTick, int lastTick) {
+        boolean isNextTickSuspect = run.lifecycle().isSuspect(lastTick + 1);
+        return run.archive().outputParts().stream()
                 .filter(part -> part.lastTick() >= firstTick && part.firstTick() <= lastTick)
-                .anyMatch(part -> part.firstTick() < firstTick || part.lastTick() > lastTick);
+                .anyMatch(part -> part.firstTick() < firstTick || (part.lastTick() > lastTick && !isNextTickSuspect));
     }
 
     /** Extends the recomputed {@code parts} of {@code firstTick..lastTick} over the ticks of that range without rows. */

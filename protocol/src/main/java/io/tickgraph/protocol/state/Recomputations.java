@@ -73,7 +73,7 @@ final class Recomputations {
     /** The proposer may not have seen another repair of the outputs, or the parts that it has delivered. */
     private static boolean conflictsWithOutputs(
             ClusterState state, RunRecord target, Submission.Recomputation purpose, int tick) {
-        return OutputCoverage.splitsPart(target.archive(), purpose.firstOutputTick(), tick)
+        return OutputCoverage.splitsPart(target, purpose.firstOutputTick(), tick)
                 || state.getRecomputations(target.id()).stream()
                         .anyMatch(run -> run.submission().hasGoal(Submission.Goal.OUTPUTS));
     }
@@ -198,7 +198,7 @@ final class Recomputations {
         if (parts.isEmpty() && OutputCoverage.findUnverifiedEnd(target).equals(Optional.of(ticks))) {
             return OutputCoverage.extendLastParts(archive, ticks);
         }
-        return OutputCoverage.splitsPart(archive, firstTick, lastTick)
+        return OutputCoverage.splitsPart(target, firstTick, lastTick)
                 ? archive
                 : archive.replaceOutputs(firstTick, lastTick, OutputCoverage.extendParts(parts, firstTick, lastTick));
     }
@@ -210,7 +210,9 @@ final class Recomputations {
         boolean isOwnFault = mismatchTick.isPresent()
                 && !state.isBeforeVersionFour()
                 && VerifiedTicks.isIndisputable(target, mismatchTick.getAsInt());
+        boolean isRepairBeforeSuspectTick = isRepairBeforeSuspectTick(state, run, target);
         boolean isSuspect = mismatchTick.isPresent()
+                && !isRepairBeforeSuspectTick
                 && !isOwnFault
                 && !UnrewrittenJars.mayDiffer(state, run.getSpec())
                 && !isRepairOfSampledJar(state, run, target);
@@ -223,6 +225,8 @@ final class Recomputations {
                 reason += ", on which two machines had agreed. A worker's processor or memory is probably faulty.";
             } else if (UnrewrittenJars.mayDiffer(state, run.getSpec())) {
                 reason = UnrewrittenJars.explainDifference(run.getSpec(), reason);
+            } else if (isRepairBeforeSuspectTick) {
+                reason += ". The run already has suspect ticks, and its model is probably not deterministic.";
             } else {
                 reason += ". The jar's ticks were executed once, and it is probably not deterministic.";
             }
@@ -253,6 +257,16 @@ final class Recomputations {
                 && run.submission().recomputation().orElseThrow().servesRepair()
                 && spec.modelJar().isPresent()
                 && !spec.executesTwice();
+    }
+
+    /** No user has asked for the repair of a suspect run's earlier rows, so it must not withdraw further ticks. */
+    private static boolean isRepairBeforeSuspectTick(ClusterState state, RunRecord run, RunRecord target) {
+        Submission.Recomputation purpose = run.submission().recomputation().orElseThrow();
+        return !state.isBeforeVersionFour()
+                && purpose.servesRepair()
+                && purpose.goal() != Submission.Goal.HISTORY
+                && target.lifecycle().firstSuspectTick().isPresent()
+                && !target.lifecycle().isSuspect(run.getSpec().finalTick());
     }
 
     private static boolean lacksOnlySnapshot(RunRecord run) {

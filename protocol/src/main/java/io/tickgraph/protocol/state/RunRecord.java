@@ -76,7 +76,9 @@ public record RunRecord(
                         .toList(),
                 archive.snapshots().stream().map(Archive.Snapshot::shards).toList(),
                 archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
-                lifecycle.recomputesOutputs(),
+                getTrustedArchive().outputParts().stream()
+                        .map(Archive.OutputPart::blob)
+                        .toList(),
                 isReproducible(),
                 OutputCoverage.findDefect(this).isPresent(),
                 listRestorableSnapshotTicks().stream()
@@ -116,6 +118,11 @@ public record RunRecord(
     /** Returns the last committed tick that is not suspect, or -1. No later tick may be shown as a result. */
     public int getLastTrustedTick() {
         return Math.min(getCommittedTick(), lifecycle.firstSuspectTick().orElse(Integer.MAX_VALUE) - 1);
+    }
+
+    /** Returns the archive without the snapshots and rows of suspect ticks. */
+    public Archive getTrustedArchive() {
+        return archive.truncateAfter(getLastTrustedTick());
     }
 
     /** Returns the last trusted tick through which every tick was executed twice, or -1. */

@@ -45,6 +45,23 @@ class OutputCoverageTest {
     }
 
     @Test
+    void shortensPartOnlyToTheLastTrustedTick() {
+        RunRecord run = fixture.getRun(1);
+        fixture.state = fixture.state.putRun(run.withLifecycle(run.lifecycle().withSuspectTick(6)));
+        requestRepair(4, 4);
+        requestRepair(5, 5);
+        requestRepair(6, 6);
+        assertEquals(List.of(), fixture.state.getRecomputations(1));
+        assertEquals(
+                2 * BLOBS.size(),
+                fixture.getRun(1).listBlobs().trustedOutputParts().size());
+
+        finishRepair(requestRepair(4, 5), 4, 5, 5);
+        assertEquals(List.of("0..3", "4..5", "7..8"), listParts());
+        assertEquals(Optional.empty(), findDefect(1));
+    }
+
+    @Test
     void discardsOverlappingRepairThatVersionThreeStarted() {
         fixture = completeRun(3);
         long shortRunId = requestRepair(0, 3);

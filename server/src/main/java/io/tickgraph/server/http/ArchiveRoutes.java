@@ -2,7 +2,6 @@ package io.tickgraph.server.http;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.javalin.http.FailedDependencyResponse;
 import io.javalin.http.InternalServerErrorResponse;
 import io.tickgraph.protocol.admission.AdmissionPlanner;
 import io.tickgraph.protocol.state.Archive;
@@ -80,8 +79,7 @@ final class ArchiveRoutes {
     private OutputStatus listOutputs(Context context) {
         ClusterState state = cluster.readState();
         RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
-        List<Archive.OutputPart> parts =
-                run.archive().truncateAfter(run.getLastTrustedTick()).outputParts();
+        List<Archive.OutputPart> parts = run.getTrustedArchive().outputParts();
         String reason = OutputCoverage.findDefect(run)
                 .map(ticks -> "The output files do not cover each of the ticks " + ticks.firstTick() + ".."
                         + ticks.lastTick() + " exactly once")
@@ -93,10 +91,6 @@ final class ArchiveRoutes {
                 && lifecycle.recomputesOutputs()
                 && run.getOutputTick() < run.getCommittedTick();
         boolean isReady = reason.isEmpty() && !isSealing;
-        if (!isReady && !lifecycle.recomputesOutputs()) {
-            throw new FailedDependencyResponse(
-                    reason + ", and the outputs of a run with suspect ticks are not recomputed");
-        }
         if (!isReady) {
             state.getRecomputations(run, Submission.Goal.OUTPUTS).forEach(ArchiveRoutes::checkNotFailed);
         }

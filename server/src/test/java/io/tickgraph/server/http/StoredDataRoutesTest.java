@@ -111,30 +111,22 @@ class StoredDataRoutesTest {
         int committedTick = run.getCommittedTick();
         String outputs = "/api/v1/runs/" + runId + "/outputs";
         assertTrue(api.assertStatus(200, "GET", outputs).path("ready").asBoolean());
-        var blobs = RunSpecs.createGraphRecord(generateGraph(5)).shards();
-        applyCommand(new Command.UpdateRun(
-                runId,
-                run.ownership().epoch(),
-                Long.MAX_VALUE,
-                List.of(
-                        new RunChange.SealOutputs(0, 1, List.of()),
-                        new RunChange.SealOutputs(2, 3, blobs),
-                        new RunChange.ReportFault(committedTick, "differs", 0))));
-        JsonNode error = api.assertStatus(424, "GET", outputs);
-        assertTrue(error.toString().contains("do not cover each of the ticks 0..3"), error::toString);
-        api.assertStatus(204, "DELETE", "/api/v1/runs/" + runId);
+        assertWithholdsGap(run, new RunChange.ReportFault(committedTick, "differs", 0));
     }
 
-    /** The drain keeps the repair from starting. */
     @Test
     void withholdsOutputsOfAFailedRunUntilItsGapIsRepaired() throws Exception {
         long runId = startPausedRun(9);
         RunRecord run = api.getCommitLog().getLocalState().findRun(runId).orElseThrow();
+        assertWithholdsGap(run, new RunChange.Fail("failed"));
+    }
+
+    /** Stores a gap in the parts of {@code run}, and applies {@code failure}. The drain keeps the repair from starting. */
+    private void assertWithholdsGap(RunRecord run, RunChange failure) throws Exception {
+        long runId = run.id();
         var blobs = RunSpecs.createGraphRecord(generateGraph(5)).shards();
-        List<RunChange> changes = List.of(
-                new RunChange.SealOutputs(0, 1, List.of()),
-                new RunChange.SealOutputs(2, 3, blobs),
-                new RunChange.Fail("failed"));
+        List<RunChange> changes =
+                List.of(new RunChange.SealOutputs(0, 1, List.of()), new RunChange.SealOutputs(2, 3, blobs), failure);
         applyCommand(new Command.Batch(List.of(
                 new Command.UpdateRun(runId, run.ownership().epoch(), Long.MAX_VALUE, changes),
                 new Command.SetDrained("worker", true))));
