@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
+import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.state.OutputCoverage.TickRange;
@@ -59,6 +60,17 @@ class OutputCoverageTest {
         finishRepair(requestRepair(4, 5), 4, 5, 5);
         assertEquals(List.of("0..3", "4..5", "7..8"), listParts());
         assertEquals(Optional.empty(), findDefect(1));
+    }
+
+    @Test
+    void findsUnsealedRowsBeforeASuspectTick() {
+        RunRecord unsealed = fixture.getRun(1).withArchive(Archive.EMPTY);
+        assertEquals(Optional.of(new TickRange(0, FINAL_TICK)), OutputCoverage.findUnsealedEnd(unsealed));
+        RunRecord suspect = unsealed.withLifecycle(unsealed.lifecycle().withSuspectTick(6));
+        expectFailure(
+                AssertionError.class,
+                "but was: <Optional.empty>",
+                () -> assertEquals(Optional.of(new TickRange(0, 5)), OutputCoverage.findUnsealedEnd(suspect)));
     }
 
     @Test
