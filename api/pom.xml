@@ -77,6 +77,19 @@
                   </oldVersion>
                 </configuration>
               </execution>
+              <execution>
+                <id>compare-with-0.3.0</id>
+                <goals>
+                  <goal>cmp</goal>
+                </goals>
+                <configuration>
+                  <oldVersion>
+                    <file>
+                      <path>${project.basedir}/releases/tickgraph-api-0.3.0.jar</path>
+                    </file>
+                  </oldVersion>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

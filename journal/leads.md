@@ -10,6 +10,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
 - The files of deleted runs count toward a coordinator's heap limit until they are collected.
 - On its own machine, a coordinator's upgrade check cannot see that a snapshot has no copy on any worker.
+- A coordinator that was down during an upgrade is checked against its own outdated log. The refusal names the remedy.
 - A worker renames its witness files although the upgrade is refused, so the earlier release starts without them. Seen.
 - While a page of finished runs has no holder, `drain` does not end, and does not name the page. Seen.
 - An EIO on a checkpoint is a `corruption` event.
@@ -22,6 +23,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - A machine whose memory checks keep failing is not identified, and one that throws fails a run on two machines. Forks do not inherit an exclusion.
   An excluded machine gets no new replicas, so a run on three machines may keep two copies.
 - On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
+- A miscalculation inside the encoder of a checkpoint is found only by a replay of later records. Runs of earlier releases do not compare state outside the digest.
 - A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
 - A fork of an earlier release's jar keeps its parallel calls, so `verify` or a repair with another thread count may differ from it. Seen for `verify`.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Verifies the result directories that each release wrote in {@code system-tests/create-results-fixture}. */
 class StoredResultsTest extends SystemTestBase {
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "6347b605"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "6347b605", "0.3.0"})
     void comparesEveryTable(String release) throws Exception {
         Path results = extractResults(release, "plain");
         assertMatches(
