@@ -5,12 +5,14 @@ import http.client
 import json
 import signal
 import threading
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import date
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import pandas as pd
@@ -225,6 +227,18 @@ def test_request_id_identifies_a_run(cluster: Cluster, graph_directory: Path) ->
     assert states[-1] in run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
     with pytest.raises(InvalidInputError, match="other inputs"):
         cluster.submit_toml(*inputs, {"ticks": 2}, request_id="a")
+
+
+@pytest.mark.parametrize("request_id", [uuid.UUID(int=7), 20270110])
+def test_request_id_is_converted_to_text(request_id: Any, cluster: Cluster, graph_directory: Path) -> None:
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 1}, request_id=request_id)
+    status = run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).get_status()
+
+    assert status.request_id == str(request_id)
+    repeated_run = cluster.submit_toml(
+        ENDEMIC_SCENARIO.read_text(), status.graph_id, {"ticks": 1}, request_id=request_id
+    )
+    assert repeated_run.run_id == run.run_id
 
 
 def test_invalid_input_names_its_cause(

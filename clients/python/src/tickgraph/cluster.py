@@ -65,7 +65,7 @@ class Cluster:
         priority: Priority = "normal",
     ) -> Run:
         """Validates the scenario, uploads what the cluster lacks and queues the run."""
-        request_id = request_id or str(uuid.uuid4())
+        request_id = str(request_id or uuid.uuid4())
         run_id = run_command(
             [
                 "run",

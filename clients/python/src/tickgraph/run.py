@@ -83,7 +83,7 @@ class Run:
         parent_submission: dict[str, str] | None = None,
     ) -> "Run":
         """Posts a submission or a fork. All attempts carry the same request id."""
-        body = {**inputs, "overrides": format_overrides(overrides), "request_id": request_id or str(uuid.uuid4())}
+        body = {**inputs, "overrides": format_overrides(overrides), "request_id": str(request_id or uuid.uuid4())}
         response = session.send_request("POST", path, body, parameters=parent_submission, is_fenced=True)
         run = cls(session, response["run_id"])
         run._check_submission(response)
@@ -266,8 +266,8 @@ class Run:
         except InvalidInputError:
             # This run may have been deleted. The fork that a repeated request returns has the same calendar.
             for run in self._session.send_request("GET", "runs") if request_id else []:
-                if run["request_id"] == request_id:
-                    return Run(self._session, run["run_id"], request_id)._find_last_tick(tick)
+                if run["request_id"] == str(request_id):
+                    return Run(self._session, run["run_id"], run["request_id"])._find_last_tick(tick)
             raise
 
     def _send_action(self, action: str, body: object = None) -> RunStatus:
