@@ -165,6 +165,31 @@ class SweepFileTest {
         assertTrue(message.contains(expectedMessage), message);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "set = { 'model.class' = 'lab.Slow', 'model.name' = 'other' }",
+                "grid = { 'model.class' = ['lab.Slow'], 'model.name' = ['other'] }"
+            })
+    void keepsClassThatIsOverriddenTogetherWithName(String overrides) throws IOException {
+        Files.writeString(directory.resolve("model.jar"), "content");
+        Sweep sweep = readSweep("set = { 'model.jar' = 'model.jar' }\n[[scenarios]]\nname = 'slow'\n" + overrides);
+        Scenario expected = Scenario.parseToml(SCENARIO)
+                .withOverrides(List.of("model.jar=model.jar", "model.class=lab.Slow", "model.name=other"), directory);
+        assertEquals(
+                expected.toJson(),
+                sweep.groups().getFirst().variants().getFirst().scenario().toJson());
+    }
+
+    @Test
+    void refusesNameThatReplacesAVariedClass() {
+        String message = assertRefused("""
+                grid = { "model.class" = ["lab.Slow", "lab.Fast"] }
+                scenarios = [{ name = "other", set = { "model.name" = "other" } }]
+                """);
+        assertTrue(message.contains("this replaces 'model.class'"), message);
+    }
+
     private List<Map<String, String>> readSamples(String samples) throws IOException {
         Files.writeString(directory.resolve("samples.csv"), samples);
         return readSweep("samples = 'samples.csv'").groups().stream()

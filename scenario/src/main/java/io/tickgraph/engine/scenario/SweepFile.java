@@ -22,6 +22,8 @@ public final class SweepFile {
     private static final int MAX_RUN_COUNT = 100_000;
     private static final int MAX_VARIANT_COUNT = 10_000;
     private static final String SAMPLE_COLUMN = "sample";
+    private static final String NAME_KEY = "model.name";
+    private static final String CLASS_KEY = "model.class";
     private static final Set<String> SHARED_KEYS = Set.of("seed", "ticks");
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
@@ -211,7 +213,9 @@ public final class SweepFile {
                 throw table.get(key).createError("'" + normalizedKey + "' is set twice");
             }
             for (String fixedKey : fixedKeys) {
-                if ((findTargetKey(fixedKey) + ".").startsWith(normalizedKey + ".")) {
+                if ((findTargetKey(fixedKey) + ".").startsWith(normalizedKey + ".")
+                        || (normalizedKey.equals(NAME_KEY)
+                                && findTargetKey(fixedKey).equals(CLASS_KEY))) {
                     throw table.get(key)
                             .createError(
                                     SHARED_KEYS.contains(fixedKey)
@@ -221,7 +225,13 @@ public final class SweepFile {
                 }
             }
         }
-        return table.getKeys().stream().sorted(KEY_ORDER).toList();
+        var keys = new ArrayList<>(table.getKeys().stream().sorted(KEY_ORDER).toList());
+        List<String> targetKeys = keys.stream().map(SweepFile::findTargetKey).toList();
+        if (targetKeys.contains(NAME_KEY) && targetKeys.contains(CLASS_KEY)) {
+            // An override of the name removes the class, so the class must follow it.
+            keys.add(keys.remove(targetKeys.indexOf(CLASS_KEY)));
+        }
+        return keys;
     }
 
     /** Refuses a key of {@code table} that replaces an entry of one of {@code variedValues}, whose label would be false. */
