@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class ClusterBackend implements RunBackend {
     private final int parallelism;
     private final String graphId;
     private final IORunnable graphUpload;
+    private final IOConsumer<RunStatus> submissionListener;
     private final RunLabels labels;
     private final String requestIdPrefix;
 
@@ -48,11 +50,12 @@ final class ClusterBackend implements RunBackend {
     /** The runs that existed then. A fork among them does not need its parent, which may have been deleted. */
     private final Map<String, Long> earlierRunIdsByRequestId;
 
-    /** {@code graphUpload} uploads the graph again if the cluster lacks it. */
+    /** {@code graphUpload} uploads the graph again if the cluster lacks it. {@code submissionListener} receives each submitted run that is not a fork. */
     ClusterBackend(
             ClusterClient client,
             String graphId,
             IORunnable graphUpload,
+            IOConsumer<RunStatus> submissionListener,
             String sweepId,
             RunLabels labels,
             Consumer<String> messageListener,
@@ -62,6 +65,7 @@ final class ClusterBackend implements RunBackend {
         this.messageListener = messageListener;
         this.graphId = graphId;
         this.graphUpload = graphUpload;
+        this.submissionListener = submissionListener;
         this.labels = labels;
         parallelism = requestedParallelism != null
                 ? requestedParallelism
@@ -183,12 +187,15 @@ final class ClusterBackend implements RunBackend {
         if (forkPoint == null) {
             IOSupplier<RunStatus> submission =
                     () -> client.submitRun(requestId, graphId, task.scenario(), false, taskLabels);
+            RunStatus run;
             try {
-                return submission.get().runId();
+                run = submission.get();
             } catch (NotFoundException _) {
                 restoreGraph();
-                return submission.get().runId();
+                run = submission.get();
             }
+            submissionListener.accept(run);
+            return run.runId();
         }
         Long earlierRunId = earlierRunIdsByRequestId.get(requestId);
         return earlierRunId != null

@@ -7,6 +7,7 @@ import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,9 +16,12 @@ import java.util.stream.LongStream;
 /**
  * Records in {@code file} that a sweep added its merged graph to a cluster. That copy has the id of any other graph with
  * the same content and one shard, so it is deleted only if nobody else can have stored it since.
+ *
+ * <p>The file has the upload's sequence, {@code lastRunId}, and {@code submitted_at} of the sweep's first run. A restored
+ * cluster reuses sequences, so only the existence of that run shows that the upload was not undone.
  */
 record GraphClaim(ClusterClient client, String graphId, Path file) {
-    private static final Pattern CONTENT = Pattern.compile("([0-9]+) ([0-9]{1,18})");
+    private static final Pattern CONTENT = Pattern.compile("([0-9]+) ([0-9]{1,18})(?: (\\S+))?");
 
     /** Returns a lower bound on the id of the cluster's latest run, which may have been deleted. */
     long findLastRunId() throws IOException {
@@ -33,6 +37,25 @@ record GraphClaim(ClusterClient client, String graphId, Path file) {
         Files.writeString(file, uploaded.registrationSequence() + " " + lastRunId);
     }
 
+    /** Records {@code run} if it is the first since the upload. */
+    synchronized void recordRun(RunStatus run) throws IOException {
+        if (lacksRun()) {
+            Files.writeString(file, " " + run.submittedAt(), StandardOpenOption.APPEND);
+        }
+    }
+
+    /** Invalidates the record of an earlier upload that no run followed, since a restoration cannot be ruled out. */
+    void invalidateIfWithoutRun() throws IOException {
+        if (lacksRun()) {
+            Files.writeString(file, "");
+        }
+    }
+
+    private boolean lacksRun() throws IOException {
+        Matcher claim = CONTENT.matcher(Files.exists(file) ? Files.readString(file) : "");
+        return claim.matches() && claim.group(3) == null;
+    }
+
     /** Deletes the sweep's runs, and then the graph unless someone else may have stored or used it. */
     void deleteRunsAndGraph(ClusterBackend backend, Consumer<String> messageListener) throws IOException {
         if (!Files.exists(file)) {
@@ -40,7 +63,9 @@ record GraphClaim(ClusterClient client, String graphId, Path file) {
             return;
         }
         Matcher claim = CONTENT.matcher(Files.readString(file));
-        boolean mayBeShared = !claim.matches() || hasDeletedRunAfter(Long.parseLong(claim.group(2)));
+        boolean mayBeShared = !claim.matches()
+                || hasDeletedRunAfter(Long.parseLong(claim.group(2)))
+                || (claim.group(3) != null && !hasRun(claim.group(3)));
         backend.deleteRuns();
         if (client.listGraphs().stream()
                 .anyMatch(graph -> graph.graphId().equals(graphId) && (mayBeShared || graph.runCount() > 0))) {
@@ -50,6 +75,12 @@ record GraphClaim(ClusterClient client, String graphId, Path file) {
             backend.deleteGraphIfUnused(claim.group(1));
         }
         Files.delete(file);
+    }
+
+    private boolean hasRun(String submittedAt) throws IOException {
+        return client.listRuns().stream()
+                .anyMatch(run ->
+                        run.graphId().equals(graphId) && run.submittedAt().equals(submittedAt));
     }
 
     /** A submission does not register a stored graph again, and the graph of a deleted run is unknown. */

@@ -121,10 +121,12 @@ public final class SweepCommand implements Callable<Integer> {
         try (var client = cluster.openClient()) {
             String graphId = uploadGraph(client, models, store, sweep.countRuns());
             models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
+            GraphClaim claim = createClaim(client, store, graphId);
             var backend = new ClusterBackend(
                     client,
                     graphId,
                     () -> uploadGraph(client, models, store, sweep.countRuns()),
+                    claim::recordRun,
                     store.readSweepId(),
                     labels.parseLabels(),
                     progressBar::printMessage,
@@ -134,7 +136,7 @@ public final class SweepCommand implements Callable<Integer> {
                 if (graphId.equals(models.getGraph().graphId())) {
                     backend.deleteRuns();
                 } else {
-                    createClaim(client, store, graphId).deleteRunsAndGraph(backend, progressBar::printMessage);
+                    claim.deleteRunsAndGraph(backend, progressBar::printMessage);
                 }
             }
         }
@@ -158,6 +160,8 @@ public final class SweepCommand implements Callable<Integer> {
             GraphStatus uploaded = StoredGraphCommands.uploadGraph(client, merged.directory());
             if (isNew) {
                 claim.recordUpload(uploaded, lastRunId);
+            } else {
+                claim.invalidateIfWithoutRun();
             }
             return graphId;
         }

@@ -44,7 +44,7 @@ class SuspectResultsTest {
         server.start();
         List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
         try (var client = new ClusterClient(new ClusterFile(urls, "token", null, List.of()))) {
-            var backend = new ClusterBackend(client, GRAPH_ID, () -> {}, "id", RunLabels.NONE, _ -> {}, 1);
+            var backend = new ClusterBackend(client, GRAPH_ID, () -> {}, _ -> {}, "id", RunLabels.NONE, _ -> {}, 1);
 
             store.discardResults(backend.findSuspectTasks().keySet());
             assertFalse(Files.exists(manifest));

@@ -207,6 +207,37 @@ class SweepCommandTest {
     }
 
     @Test
+    void keepsUploadThatHasTheSequenceOfAnUndoneOne() throws Exception {
+        writeSweep("replicates = 2\nset.ticks = 3");
+        try (Graph graph = Graph.load(directory.resolve("graph"))) {
+            ShardMerger.writeMergedGraph(graph, directory.resolve("one-shard"));
+        }
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            Path marker;
+            try (Stream<Path> files = Files.list(directory.resolve("remote/runs"))) {
+                marker = files.filter(file -> file.getFileName().toString().startsWith(".graph-"))
+                        .findFirst()
+                        .orElseThrow();
+            }
+            String content = Files.readString(marker);
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
+            assertEquals(List.of(), cluster.getClient().listGraphs());
+            long sequence = cluster.getClient()
+                    .uploadGraph(directory.resolve("one-shard"), TransferListener.NONE)
+                    .registrationSequence();
+
+            // As after a restoration: the sweep's runs are absent, no deletion follows lastRunId, the sequence is
+            // equal.
+            for (String undoneContent : List.of(content, "0 0")) {
+                Files.writeString(marker, undoneContent.replaceFirst("^[0-9]+ [0-9]+", sequence + " 1000"));
+                assertSweepReports("tickgraph graph delete", "remote --cluster cluster --delete-runs");
+                assertEquals(1, cluster.getClient().listGraphs().size());
+            }
+        }
+    }
+
+    @Test
     void attachesToForkWhoseParentWasDeleted() throws Exception {
         writeSweep("""
                 fork = { tick = 5 }
