@@ -6,8 +6,8 @@
 
 **Cause.** Nothing distinguishes it from [rows between two stray quotes](bug-stray-quotes-join-rows.md).
 
-**Fix.** `--multiline-fields` decides, and the error names it. `--escaped-formulas`, which the import command of every CSV export
-has, implies it.
+**Fix.** `--multiline-fields` decides, and the error names it. `graph export` prints it where it is needed. At first
+`--escaped-formulas` implied it, which [dropped rows](bug-stray-quotes-still-drop-rows.md).
 
 **Test.** `GraphExportCommandTest.reproducesFieldWhoseLinesResembleRows`.
 

@@ -9,7 +9,7 @@ digits whether a line is prose.
 
 **Fix.** A third refinement of the guess was discarded. A record is refused if two of its lines have at least the separators of a
 row, which holds for any two joined rows. [`--multiline-fields`](bug-export-with-multiline-label-refused.md) accepts it. Refusing
-every field with a line break would protect no further row.
+every field with a line break seemed to protect no further row, which [was wrong](bug-stray-quotes-still-drop-rows.md).
 
 **Test.** `AmbiguousImportTest.rejectsStrayQuotesAroundTrailingSeparatorsOrTextIds`.
 

@@ -9,7 +9,6 @@ import io.tickgraph.engine.results.LockFile;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.Graph;
-import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +57,8 @@ public final class GraphExportCommand implements Callable<Integer> {
             for (Path file : List.of(edgeFile, peopleFile)) {
                 checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
             }
+            // writeTables detects a change of the graph's files, so this read precedes it.
+            String importCommand = formatImportCommand(graph, edgeFile, peopleFile);
             try (ProgressBar progressBar = ProgressBar.createForPeople("write")) {
                 GraphExporter.writeTables(graph, edgeFile, peopleFile, progressBar::setProgress);
             }
@@ -65,25 +66,28 @@ public final class GraphExportCommand implements Callable<Integer> {
                     .getErr()
                     .println("Wrote " + edgeFile + " and " + peopleFile
                             + ". This command imports them as the same graph:");
-            command.commandLine().getOut().println(formatImportCommand(graph.getManifest(), edgeFile, peopleFile));
+            command.commandLine().getOut().println(importCommand);
         }
         return ExitCode.OK;
     }
 
     /** The options state what the tables cannot: the direction and, in CSV, the types. */
-    private String formatImportCommand(GraphManifest graph, Path edgeFile, Path peopleFile) {
-        GraphSchema schema = graph.schema();
+    private String formatImportCommand(Graph graph, Path edgeFile, Path peopleFile) {
+        GraphSchema schema = graph.getManifest().schema();
         var words = new ArrayList<>(
                 List.of("tickgraph graph import", quotePath(edgeFile), "--people", quotePath(peopleFile)));
         words.add(schema.directed() ? "--directed" : "--undirected");
         words.add("--id-column " + GraphExporter.deriveIdColumnName(schema));
-        words.add(graph.hasTextIds() ? "--ids text" : "--ids integer");
+        words.add(graph.getManifest().hasTextIds() ? "--ids text" : "--ids integer");
         words.add("--similar-labels keep");
         if (schema.findEdgeAttribute(GraphSchema.WEIGHT) > 0) {
             words.add("--layer-first");
         }
         if (format == OutputFormat.CSV) {
             words.add("--header --escaped-formulas");
+            if (GraphExporter.hasLineBreaks(graph)) {
+                words.add("--multiline-fields");
+            }
             boolean hasNumericName = schema.vertexAttributes().stream()
                     .anyMatch(attribute -> attribute.name().matches("[0-9]+"));
             String positions = IntStream.range(0, schema.vertexAttributes().size())

@@ -118,7 +118,7 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Remove the apostrophe from text such as '=1 and '+65y, which tickgraph's CSV files add.")
     private boolean hasEscapedFormulas;
 
-    @Option(names = "--multiline-fields", description = "A quoted field is one value even if its lines could be rows.")
+    @Option(names = "--multiline-fields", description = "Accept quoted fields that contain line breaks.")
     private boolean hasMultilineFields;
 
     @Option(

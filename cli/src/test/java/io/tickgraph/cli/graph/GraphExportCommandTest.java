@@ -1,6 +1,7 @@
 package io.tickgraph.cli.graph;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.engine.results.LockFile;
@@ -62,6 +63,22 @@ class GraphExportCommandTest {
                         .categories());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "source,target\n\"a\nb\",c\n|id\nc\n",
+                "source,target,layer\n1,2,\"a\rb\"\n|id\n1\n",
+                "source,target\n1,2\n|id,\"a\nb,c\"\n1,5\n"
+            })
+    void reproducesLineBreakInIdOrLayerOrName(String tables) throws Exception {
+        Files.writeString(directory.resolve("contacts.csv"), tables.split("\\|")[0]);
+        Files.writeString(directory.resolve("persons.csv"), tables.split("\\|")[1]);
+        assertRoundTrip(
+                "graph import contacts.csv --people persons.csv --missing-value 0 --multiline-fields"
+                        + (tables.contains(",c\n") ? " --ids text" : ""),
+                "csv");
+    }
+
     @Test
     void reproducesAttributesWhoseNamesAreNumbers() throws Exception {
         Files.writeString(directory.resolve("contacts.csv"), "source,target\n1,2\n");
@@ -74,7 +91,7 @@ class GraphExportCommandTest {
         var cli = new CommandRunner(directory);
         Files.writeString(directory.resolve("edges.csv"), "2 1\n1 2\n2 2\n");
         cli.assertSuccess("graph import edges.csv --output graph");
-        cli.assertSuccess("graph export graph --output tables");
+        assertFalse(cli.assertSuccess("graph export graph --output tables").contains("--multiline-fields"));
         assertEquals("source,target\n1,2\n1,2\n2,2\n", Files.readString(directory.resolve("tables/edges.csv")));
         assertEquals("id\n1\n2\n", Files.readString(directory.resolve("tables/people.csv")));
         cli.assertFailure(2, "edges.csv already exists", "graph export graph --output .");

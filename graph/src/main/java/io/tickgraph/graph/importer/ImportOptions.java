@@ -57,8 +57,7 @@ public final class ImportOptions {
     }
 
     TextFile toTextFile(Path path) {
-        // Escaped formulas mark an export, which has no stray quotes.
-        return new TextFile(path, encoding, hasEscapedFormulas, hasMultilineFields || hasEscapedFormulas);
+        return new TextFile(path, encoding, hasEscapedFormulas, hasMultilineFields);
     }
 
     /** Returns the direction that the user chose, or {@code formatDefault}. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A plain or gzipped text file.
  *
  * @param hasEscapedFormulas whether its fields were written with {@link FormulaEscape}
- * @param hasMultilineFields whether a quoted field is one value even if its lines could be rows
+ * @param hasMultilineFields whether a quoted field may contain line breaks
  * @param text the content if it is in memory; {@code path} is then empty
  */
 public record TextFile(

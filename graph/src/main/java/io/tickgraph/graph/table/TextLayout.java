@@ -78,13 +78,11 @@ public record TextLayout(
             commentHeader = List.of();
         }
         var layout = new TextLayout(delimiter, commentHeader, columnCount, firstRow.position(), comments, 0, rows);
-        if (commentHeader.isEmpty()) {
-            if (declaredDelimiter == null) {
-                DelimiterDetector.checkUnambiguous(sample, delimiter, hints);
-            }
-            if (hints.hasTextIds()) {
-                layout.checkLastComment(sample);
-            }
+        if (commentHeader.isEmpty() && declaredDelimiter == null) {
+            DelimiterDetector.checkUnambiguous(sample, delimiter, hints);
+        }
+        if (hints.hasTextIds()) {
+            layout.checkLeadingComments(sample, List.of());
         }
         return layout;
     }
@@ -134,32 +132,36 @@ public record TextLayout(
                                 .noneMatch(comment -> names.equals(List.of(TextSample.splitLine(comment, delimiter)))));
     }
 
-    /** Rejects {@code part}, which has only comments, if the last could be a row with text ids of this layout. */
+    /** Rejects {@code part}, which has only comments, if one could be a row with text ids of this layout. */
     public void checkCommentsOfPart(TextFile part, long skippedLineCount) throws IOException {
-        TextSample sample = TextSample.readSample(part, skippedLineCount, Delimiter.WHITESPACE);
-        if (sample.comments().isEmpty()) {
-            return;
-        }
-        String comment = stripCommentSign(sample.comments().getLast());
-        if (!comments.contains(comment) && !columnNames.equals(List.of(TextSample.splitLine(comment, delimiter)))) {
-            checkLastComment(sample);
-        }
+        checkLeadingComments(TextSample.readSample(part, skippedLineCount, Delimiter.WHITESPACE), comments);
     }
 
     private static String stripCommentSign(TextSample.Line line) {
         return line.text().strip().substring(1).strip();
     }
 
-    private void checkLastComment(TextSample sample) {
-        if (sample.comments().isEmpty()) {
-            return;
-        }
-        TextSample.Line line = sample.comments().getLast();
-        if (mayBeRow(line.text()) || hasUnspacedFields(line.text())) {
-            throw Row.createError(
-                    sample.file(),
-                    line.number(),
-                    Row.quoteText(line.text()) + " could be a comment or data. Add a header above the data.");
+    /** Rejects a comment that could be a row with text ids, unless it is above the header or among {@code knownComments}. */
+    private void checkLeadingComments(TextSample sample, List<String> knownComments) {
+        for (TextSample.Line line : sample.comments().reversed()) {
+            String comment = stripCommentSign(line);
+            if (Stream.of(delimiter, Delimiter.WHITESPACE)
+                    .anyMatch(candidate -> !columnNames.isEmpty()
+                            && columnNames.equals(List.of(TextSample.splitLine(comment, candidate))))) {
+                return;
+            }
+            boolean isWhitespace = delimiter == Delimiter.WHITESPACE;
+            if (!knownComments.contains(comment)
+                    && (isWhitespace ? mayBeRow(line.text()) : hasFieldsOfRow(line.text()))) {
+                throw Row.createError(
+                        sample.file(),
+                        line.number(),
+                        Row.quoteText(line.text())
+                                + " could be a comment or data. Add a header above the data, or remove the comment.");
+            }
+            if (isWhitespace) {
+                return; // Any prose with as many words as a row would be refused.
+            }
         }
     }
 
@@ -169,24 +171,15 @@ public record TextLayout(
         return fields.length == columnCount && fields[0].length() > 1 && fields[0].charAt(1) != ' ';
     }
 
-    /** Returns whether {@code line} has the fields of a row, and no space after a separator, unlike prose. */
-    boolean hasUnspacedFields(String line) {
-        return delimiter != Delimiter.WHITESPACE
-                && columnCount > 1
-                && !line.contains(delimiter.getCharacter() + " ")
-                && TextSample.splitLine(line, delimiter).length == columnCount;
+    /** Returns whether {@code line} has the number of fields of a row, apart from empty ones at its end. */
+    boolean hasFieldsOfRow(String line) {
+        var row = new Row("", 0, TextSample.splitLine(line, delimiter));
+        return row.countUsedFields() <= columnCount && columnCount <= row.fields().length;
     }
 
-    /** Returns whether two lines of {@code record} have the separators of a row. */
-    boolean mayBeJoinedRows(String record) {
-        return record.lines().filter(this::hasSeparatorsOfRow).count() > 1;
-    }
-
-    /** A row may have further separators, at its end or in quotes. Beside an escaped quote, they are taken for text. */
-    private boolean hasSeparatorsOfRow(String line) {
-        long separatorCount =
-                line.chars().filter(value -> value == delimiter.getCharacter()).count();
-        return line.contains("\"\"") ? separatorCount == columnCount - 1 : separatorCount >= columnCount - 1;
+    /** Returns false only if {@code line} cannot be a row, however its quotes are read. */
+    boolean hasSeparatorsOfRow(String line) {
+        return line.chars().filter(value -> value == delimiter.getCharacter()).count() >= columnCount - 1;
     }
 
     /**

@@ -151,6 +151,9 @@ public final class TextTable implements Table {
 
     private void parseChunk(TextChunk chunk, Consumer<Row> consumer) {
         for (int index = 0; index < chunk.getRecordCount(); index++) {
+            if (!file.hasMultilineFields() && chunk.mayHaveLineBreak(index)) {
+                checkSingleLine(chunk, index);
+            }
             if (chunk.getLineNumber(index) < layout.firstDataLine() || isComment(chunk, index)) {
                 continue;
             }
@@ -167,12 +170,6 @@ public final class TextTable implements Table {
                                 row.fields().length,
                                 Row.quoteText(chunk.getText(index))));
             }
-            if (!file.hasMultilineFields()
-                    && chunk.mayHaveLineBreak(index)
-                    && layout.mayBeJoinedRows(chunk.getText(index))) {
-                throw row.createError("the quoted field spans lines that could be rows between two stray quotes."
-                        + " Remove the quotes, or set --multiline-fields if it is one value.");
-            }
             if (!repeatsHeader(row)) {
                 if (file.hasEscapedFormulas()) {
                     Arrays.asList(row.fields()).replaceAll(FormulaEscape::unescapeText);
@@ -181,6 +178,23 @@ public final class TextTable implements Table {
             } else if (layout.sampleRows().stream().noneMatch(Row::mayHaveNumericIds)) {
                 throw row.createError("the row could be data or a repeated header. Remove it, or rename the columns.");
             }
+        }
+    }
+
+    /**
+     * Rejects a record of several lines, since two stray quotes around rows form one too. Above the data, as in a header
+     * with a wrapped cell, it is accepted if each further line has too few separators to be one of the rows below.
+     */
+    private void checkSingleLine(TextChunk chunk, int index) {
+        long lineNumber = chunk.getLineNumber(index);
+        boolean isAboveRows =
+                lineNumber < layout.firstDataLine() && !layout.sampleRows().isEmpty();
+        if (chunk.getText(index).lines().skip(1).anyMatch(line -> !isAboveRows || layout.hasSeparatorsOfRow(line))) {
+            throw Row.createError(
+                    file.path(),
+                    lineNumber,
+                    "the quoted field spans lines that could be rows between two stray quotes."
+                            + " Remove the quotes, or set --multiline-fields if it is one value.");
         }
     }
 
@@ -204,7 +218,7 @@ public final class TextTable implements Table {
             }
             isAmbiguous = true;
         } else {
-            isAmbiguous = commentRule == CommentRule.TEXT_IDS && layout.hasUnspacedFields(line);
+            isAmbiguous = commentRule == CommentRule.TEXT_IDS && layout.hasFieldsOfRow(line);
         }
         if (isAmbiguous) {
             throw Row.createError(

@@ -2,6 +2,7 @@ package io.tickgraph.graph.importer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -81,7 +82,7 @@ final class AmbiguousImportTest extends ImportFixture {
     void importsPartsWhoseRowsAllStartLikeAComment() throws IOException {
         writeFile("parts/a.csv", "source,target\n#a,#b\n");
         writeFile("parts/b.csv", "source,target\n#b,#c\n");
-        writeFile("parts/c.csv", "#source,target\n# no contacts, on this day\n");
+        writeFile("parts/c.csv", "#source,target\n# no contacts on this day\n");
         writeFile("parts/d.csv", "#source,target\n");
         ImportOptions options = createOptions(directory.resolve("parts"));
         options.idType = IdType.TEXT;
@@ -145,19 +146,72 @@ final class AmbiguousImportTest extends ImportFixture {
                 "line 2",
                 "stray quotes");
         assertRejected(createDirectedOptions("note,source,target\nx,1,2\n\"a,2,3\nb\",3,4"), "line 3", "stray quotes");
-        assertEquals(
-                List.of("1>2", "2>3"),
-                importEdges(createDirectedOptions("source,target,note\n1,2,\"home\nthen, work\"\n2,3,\"a\nb\"\n")));
-        ImportOptions options =
-                createDirectedOptions("source,target,note\n1,2,\"home\nthen, later, work\"\n2,3,\"a\nb\"\n");
+        ImportOptions options = createDirectedOptions("source,target,note\n1,2,\"home\nthen, work\"\n2,3,\"a\nb\"\n");
         assertRejected(options, "line 2", "--multiline-fields");
         options.hasMultilineFields = true;
         assertEquals(List.of("1>2", "2>3"), importEdges(options));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "source,target,note\n1,2,home\n2,3,\"\n3,4,work\n4,5,\"\n5,6,home\n",
+                "source,target,a,b\n1,2,home,\"\",\n2,3,\",\"\",\n3,4,work,\"\",\n4,5,\",\"\",\n",
+                "source,target,\"note\n1,2,home\n3,4,screen 40\"\n4,5,work\n",
+                "source,target,\"note\r3,4,screen 40\"\r4,5,work\r",
+                "\"source\",target,\"note\n1\",2,home\n"
+            })
+    void rejectsStrayQuotesInAnyRecordDespiteEscapedFormulas(String content) throws IOException {
+        ImportOptions options = createDirectedOptions(content);
+        options.hasEscapedFormulas = true;
+        assertRejected(options, "stray quotes", "--multiline-fields");
+    }
+
+    @Test
+    void rejectsStrayQuoteInSkippedLineThatEnclosesRows() throws IOException {
+        ImportOptions options = createDirectedOptions("\"Contacts\n1,2,home\n2,3,screen 40\"\n3,4,work\n4,5,work\n");
+        options.skippedLineCount = 1;
+        options.sourceColumn = "1";
+        options.targetColumn = "2";
+        assertRejected(options, "line 1", "stray quotes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "source,target\na,b\n# 1, b\n",
+                "source, target\n% 1, b\na, b\n",
+                "source,target,\na,b,\n# 1,b,\n",
+                "# 1, b\n# end\n2,b\n3,c\n",
+                "# source,target\n# 1, b\na,b\n",
+                "source target\na b\n# b\n"
+            })
+    void rejectsCommentWithTheFieldsOfARowOfTextIds(String content) throws IOException {
+        ImportOptions options = createDirectedOptions(content);
+        options.idType = IdType.TEXT;
+        assertRejected(options, "comment or data");
+    }
+
+    @Test
+    void rejectsCommentAmongTextIdsInOneColumn() throws IOException {
+        ImportOptions options = createDirectedOptions("source,target\na,b\n");
+        options.peoplePaths = List.of(writeFile("people.csv", "id\na\n# 1\nb\n"));
+        assertRejected(options, "line 3", "comment or data");
+    }
+
+    @Test
+    void importsLeadingRowWhoseIdIsACommentSign() throws IOException {
+        ImportOptions options = createDirectedOptions("# b\na b\nb c\n");
+        options.idType = IdType.TEXT;
+        options.hasHeader = false;
+        List<String> edges = importEdges(options);
+        ExpectedFailure.expectFailure(
+                AssertionError.class, "#>b", () -> assertEquals(List.of("#>b", "a>b", "b>c"), edges));
+    }
+
     @Test
     void dropsNoRowWithTextIds() throws IOException {
-        ImportOptions options = createDirectedOptions("source,target\na,b\n# note, ignored\n\"#\",b\n\"# 1\",b\n");
+        ImportOptions options = createDirectedOptions("source,target\na,b\n# ignored note\n\"#\",b\n\"# 1\",b\n");
         options.idType = IdType.TEXT;
         assertEquals(List.of("# 1>b", "#>b", "a>b"), importEdges(options));
         for (String id : List.of("#", "%", "# 1")) {

@@ -39,7 +39,7 @@ final class EdgeListImportTest extends ImportFixture {
                 "# a \"comment\n1\t2\n% another\n2\t100000\n",
                 "# target,source\n2,1\n100000,2\n",
                 "source id\ttarget id\n1\t2\n2\t100000\n",
-                "source,target,note\n1,2,\"a, \"\"b\"\"\n3,4,c\"\n2,100000,5'10\"\n",
+                "source,target,note\n1,2,\"a, \"\"b\"\"\"\n2,100000,5'10\"\n",
                 "note,source,target\n#1,1,2\n#2,2,100000\n",
                 "note,source,target\n7,1,2\n\"#2\",2,100000\n",
                 "#,source,target\n1,1,2\n2,2,100000\n",
@@ -49,6 +49,17 @@ final class EdgeListImportTest extends ImportFixture {
         ImportOptions options = createOptions("edges.csv", content);
         options.directed = true;
         assertEquals(EXPECTED_EDGES, importEdges(options));
+    }
+
+    @Test
+    void readsMultilineFieldsWithTheOption() throws IOException {
+        ImportOptions options =
+                createOptions("edges.csv", "source,target,note\n1,2,\"a, \"\"b\"\"\n3,4,c\"\n2,100000,5'10\"\n");
+        options.directed = true;
+        options.hasMultilineFields = true;
+        assertEquals(EXPECTED_EDGES, importEdges(options));
+        writeFile("edges.csv", "source,target,note\n1,2,\"a\r\nb\"\n3,,c\n");
+        assertRejected(options, "line 4", "target id");
     }
 
     static Stream<Arguments> listInvalidFiles() {
@@ -63,7 +74,7 @@ final class EdgeListImportTest extends ImportFixture {
                 Arguments.of("#N/A,4\n1,2\n", "line 1", "#N/A"),
                 Arguments.of("1,2\n3\n4,5\n", "line 2", "expected 2"),
                 Arguments.of("1,2\n3,4,5\n", "line 2", "expected 2"),
-                Arguments.of("source,target,note\n1,2,\"a\r\nb\"\n3,,c\n", "line 4", "target id"),
+                Arguments.of("source,target,note\n1,2,\"a\r\nb\"\n3,,c\n", "line 2", "--multiline-fields"),
                 Arguments.of("source,target,note\n1,2,\"a\n3,4,b\n", "line 2", "not closed"),
                 Arguments.of("source,target,note\n1,2,\"a\"b\n3,4,c\n", "line 2", "quoting"),
                 Arguments.of("source,target,weight\n1,2,NaN\n", "line 2", "--weight-column"),
@@ -160,13 +171,10 @@ final class EdgeListImportTest extends ImportFixture {
     @Test
     void reportsFirstInvalidLineAcrossChunks() throws IOException {
         String rows = "1,2,\"a\r\nb\"\r\n3,4,c\r\n".repeat(120_000);
-        assertEquals(
-                240_000,
-                runImport(createOptions("edges.csv", "source,target,note\r\n" + rows))
-                        .manifest()
-                        .edgeCount());
-        ImportOptions options =
-                createOptions("edges.csv", "source,target,note\r\n" + rows + "NA,1,a\r\n".repeat(400_000));
+        ImportOptions options = createOptions("edges.csv", "source,target,note\r\n" + rows);
+        options.hasMultilineFields = true;
+        assertEquals(240_000, runImport(options).manifest().edgeCount());
+        writeFile("edges.csv", "source,target,note\r\n" + rows + "NA,1,a\r\n".repeat(400_000));
         assertRejected(options, "line 360002:");
         assertEquals(
                 240_000, GraphDirectory.readManifest(options.outputDirectory).edgeCount(), "previous graph");

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes the edges and the people of a graph as tables, one shard after another. See {@link TableWriter} for formats. */
 public final class GraphExporter {
@@ -46,6 +48,21 @@ public final class GraphExporter {
             people.commitFiles();
             listener.reportProgress(vertexCount, vertexCount);
         }
+    }
+
+    /** Returns whether a column name, a label or a text id of {@code graph} contains a line break. */
+    public static boolean hasLineBreaks(Graph graph) {
+        GraphSchema schema = graph.getManifest().schema();
+        IdDictionary ids = graph.getIdDictionary();
+        Predicate<String> hasLineBreak = text -> text.contains("\n") || text.contains("\r");
+        return Stream.concat(schema.vertexAttributes().stream(), schema.edgeAttributes().stream())
+                        .anyMatch(attribute -> hasLineBreak.test(attribute.name())
+                                || attribute.categories().stream().anyMatch(hasLineBreak))
+                || (ids.hasTextIds()
+                        && graph.getShards().stream()
+                                .anyMatch(shard -> IntStream.range(0, shard.getVertexCount())
+                                        .mapToObj(vertex -> ids.formatId(shard.getVertexId(vertex)))
+                                        .anyMatch(hasLineBreak)));
     }
 
     public static String deriveIdColumnName(GraphSchema schema) {
