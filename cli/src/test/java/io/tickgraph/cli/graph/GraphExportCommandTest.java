@@ -71,8 +71,8 @@ class GraphExportCommandTest {
                 "source,target\n1,2\n|id,\"a\nb,c\"\n1,5\n"
             })
     void reproducesLineBreakInIdOrLayerOrName(String tables) throws Exception {
-        Files.writeString(directory.resolve("contacts.csv"), tables.split("\\|")[0]);
-        Files.writeString(directory.resolve("persons.csv"), tables.split("\\|")[1]);
+        Files.writeString(directory.resolve("contacts.csv"), tables.split("\\|", 2)[0]);
+        Files.writeString(directory.resolve("persons.csv"), tables.split("\\|", 2)[1]);
         assertRoundTrip(
                 "graph import contacts.csv --people persons.csv --missing-value 0 --multiline-fields"
                         + (tables.contains(",c\n") ? " --ids text" : ""),
