@@ -24,6 +24,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
   An excluded machine gets no new replicas, so a run on three machines may keep two copies.
 - On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
 - A miscalculation inside the encoder of a checkpoint is found only by a replay of later records. Runs of earlier releases do not compare state outside the digest.
+- A fork that replaces the jar of an earlier release's run can still [fail its recovery from tick 0](bug-old-payloads-fail-fork-recovery.md).
+- For a run with suspect ticks, `results` may name more written ticks than its tables have.
 - A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
 - A fork of an earlier release's jar keeps its parallel calls, so `verify` or a repair with another thread count may differ from it. Seen for `verify`.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.

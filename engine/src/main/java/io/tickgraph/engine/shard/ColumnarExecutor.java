@@ -1,6 +1,7 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
@@ -260,7 +261,9 @@ final class ColumnarExecutor implements ShardExecutor {
 
     /** See {@link TickResult#auxiliaryHash}. State that captures omit must stay out, since a restore changes it. */
     private long hashAuxiliaryState() {
-        long hash = Checksums.extendHash(state.hashAuxiliaryColumns(), schedule.hashState());
+        // A fork inherits the unsent payloads of an earlier version's ticks, which depend on the executor's history.
+        boolean includesPayloads = model.firstJarVersion() > ScenarioHistory.THIRD_VERSION;
+        long hash = Checksums.extendHash(state.hashAuxiliaryColumns(includesPayloads), schedule.hashState());
         return Checksums.extendHash(hash, signals.hashState());
     }
 

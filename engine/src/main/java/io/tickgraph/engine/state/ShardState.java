@@ -100,12 +100,13 @@ public final class ShardState {
         return digest.get();
     }
 
-    /** Returns a hash of the columns outside the digest: derived timers and payloads. */
-    public long hashAuxiliaryColumns() {
+    /** Returns a hash of the columns outside the digest: derived timers and, if {@code includesPayloads}, payloads. */
+    public long hashAuxiliaryColumns(boolean includesPayloads) {
         long hash = 0;
         for (int index = fields.length; index < columns.size(); index++) {
             StateColumn column = columns.get(index);
-            hash = Checksums.extendHash(hash, column.isAllocated() ? column.sumChecksums() : 0);
+            boolean isIncluded = column.isAllocated() && (includesPayloads || column instanceof FieldColumn);
+            hash = Checksums.extendHash(hash, isIncluded ? column.sumChecksums() : 0);
         }
         return hash;
     }

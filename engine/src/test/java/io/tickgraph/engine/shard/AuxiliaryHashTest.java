@@ -1,6 +1,7 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.Captures.drainCapture;
+import static io.tickgraph.engine.testing.ScriptedModel.defineForkModel;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static io.tickgraph.engine.testing.ScriptedModel.defineStoredModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -114,6 +115,22 @@ final class AuxiliaryHashTest {
     }
 
     @Test
+    void omitsPayloadsButNotTimersInForkOfAnEarlierVersion() throws IOException {
+        StateChange payload = builder -> {
+            SignalType type = addCombinedType(builder);
+            return (vertex, operand) -> vertex.broadcast(type, 2 + operand);
+        };
+        StateChange timer = builder -> {
+            Timer due = builder.addDerivedTimer("due");
+            return (vertex, operand) -> vertex.setTimer(due, 1500 + operand);
+        };
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
+            assertEquals(hashForkOfThirdVersion(graph, payload, 0), hashForkOfThirdVersion(graph, payload, 1));
+            assertNotEquals(hashForkOfThirdVersion(graph, timer, 0), hashForkOfThirdVersion(graph, timer, 1));
+        }
+    }
+
+    @Test
     void coversRepeatingBroadcastsOfOtherShards() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 2)) {
             long hash = hashAfterRemoteStart(graph, 1, 2);
@@ -148,6 +165,12 @@ final class AuxiliaryHashTest {
                         restored.executeTick(2, globals, inbox).auxiliaryHash());
             }
         }
+    }
+
+    private static long hashForkOfThirdVersion(TestGraph graph, StateChange change, int operand) {
+        ModelDefinition model =
+                defineForkModel(graph.graph(), ScenarioHistory.THIRD_VERSION, bindOperand(change, operand));
+        return executeFirstTick(graph, model, 0).auxiliaryHash();
     }
 
     /** Returns the hash of shard 0 after it has received the start of a broadcast from a vertex of shard 1. */
