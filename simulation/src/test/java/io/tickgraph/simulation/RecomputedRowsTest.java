@@ -108,6 +108,27 @@ class RecomputedRowsTest {
         }
     }
 
+    /** The heap of the only worker holds the four primaries and no second executor, two of them, or all. */
+    @ParameterizedTest
+    @ValueSource(ints = {24, 16, 12})
+    void checksRepairOfAnEarlierReleaseWithinTheHeapLimit(int executorPercent) throws IOException {
+        try (var script = new ScriptedRun(1, WORKLOAD, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.deleteRun();
+            script.cluster.engine.executorHeapBytes = SimulatedCluster.AMPLE_MEMORY_BYTES / 2 / 100 * executorPercent;
+            long runId = script.cluster.commitLog.getState().nextRunId();
+            script.cluster.commitLog.applyDirectly(
+                    new Command.SubmitRun("stored", 0, createThirdVersionSpec(), 1, Optional.empty()));
+            script.finishRuns();
+            script.cluster.checker.isEnabled = false; // It rejects a failed repair, which is repeated.
+            script.cluster.engine.omitsNextRows = true;
+            repairOutputs(script, runId);
+
+            assertFalse(script.cluster.engine.omitsNextRows);
+            assertEquals(OptionalInt.empty(), script.getRun(runId).lifecycle().firstSuspectTick());
+            script.finishRuns();
+        }
+    }
+
     private static RunSpec createThirdVersionSpec() {
         RunSpec spec = WORKLOAD.spec;
         return new RunSpec(

@@ -140,6 +140,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 session,
                 store,
                 services.memory(),
+                replayLoader::hasHeapForReplays,
                 processes,
                 this::getRunner,
                 shard -> createRunner(replayLoader, shard));

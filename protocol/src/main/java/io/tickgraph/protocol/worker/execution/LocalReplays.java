@@ -11,12 +11,13 @@ import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Reproduces the ticks of the primaries that have no standby, in this worker's second JVM. Where memory is spare, a second
- * executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
+ * Reproduces the ticks of the primaries that have no standby, in this worker's second JVM. Where memory and heap are spare, a
+ * second executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
  * from its checkpoint and log in the other JVM, which takes no further memory.
  *
  * <p>Static state is equal in both JVMs if they have no other order of shards. For a {@link CoordinatorView#needsRepetition
@@ -33,6 +34,7 @@ public final class LocalReplays {
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final MemoryBudget memory;
+    private final BooleanSupplier hasHeapForReplays;
     private final ProcessAssignment processes;
     private final IntFunction<ShardRunner> primaryRunners;
     private final IntFunction<ShardRunner> createReplayRunner;
@@ -142,6 +144,7 @@ public final class LocalReplays {
             CoordinatorView coordinator,
             ReplicaStore store,
             MemoryBudget memory,
+            BooleanSupplier hasHeapForReplays,
             ProcessAssignment processes,
             IntFunction<ShardRunner> primaryRunners,
             IntFunction<ShardRunner> createReplayRunner) {
@@ -149,6 +152,7 @@ public final class LocalReplays {
         this.coordinator = coordinator;
         this.store = store;
         this.memory = memory;
+        this.hasHeapForReplays = hasHeapForReplays;
         this.processes = processes;
         this.primaryRunners = primaryRunners;
         this.createReplayRunner = createReplayRunner;
@@ -178,9 +182,11 @@ public final class LocalReplays {
         coordinator.getPlacement().memberShards.stream()
                 .filter(coordinator::needsLocalReplay)
                 .forEach(shard -> replaysByShard.computeIfAbsent(shard, ShardReplay::new));
+        boolean lacksHeap = !replaysByShard.isEmpty() && !hasHeapForReplays.getAsBoolean();
         for (ShardReplay replay : replaysByShard.values()) {
-            if (memory.getFreeBytes(MemoryBudget.Use.LOCAL_REPLAY) < 0 && replay.runner.findLoaded() != null) {
-                replay.runner.discardExecutor(); // Admission has reserved this memory for a primary.
+            if ((lacksHeap || memory.getFreeBytes(MemoryBudget.Use.LOCAL_REPLAY) < 0)
+                    && replay.runner.findLoaded() != null) {
+                replay.runner.discardExecutor(); // A primary needs this memory or heap.
             }
             replay.runner.startNextTask();
         }

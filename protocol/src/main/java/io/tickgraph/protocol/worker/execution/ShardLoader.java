@@ -87,8 +87,20 @@ public final class ShardLoader {
         return fits;
     }
 
-    /** A standby that the run can do without must leave the heap for its primaries, in whichever order they load. */
+    /** Returns whether the spare heap holds a second executor for each primary; see {@link LocalReplays}. */
+    public boolean hasHeapForReplays() {
+        return countExecutorsWithReplays() <= computeExecutorLimits().optionalCount();
+    }
+
+    private long countExecutorsWithReplays() {
+        return processes.countExecutors() + processes.getPrimaryShards().length;
+    }
+
+    /** An executor that the run can do without must leave the heap for its primaries, in whichever order they load. */
     private PinnedHeap.Request createPinnedRequest(int shard) {
+        if (use == MemoryBudget.Use.LOCAL_REPLAY) {
+            return new PinnedHeap.Request(processes.estimateExecutorSize(), countExecutorsWithReplays(), true);
+        }
         boolean isOptional = run.spec().prefersStandbys() && processes.isStandby(shard);
         return new PinnedHeap.Request(
                 processes.estimateExecutorSize(),
