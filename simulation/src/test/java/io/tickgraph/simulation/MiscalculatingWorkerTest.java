@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FaultyMachines;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Stall;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -70,6 +72,57 @@ class MiscalculatingWorkerTest {
             assertTrue(run.lifecycle().failure().contains("Injected failure"), run.lifecycle()::failure);
             assertEquals(1, run.progress().discards().size());
             assertEquals(List.of(), listNamedWorkers(run, "miscalculate"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsRunWhoseModelThrowsWhileAWorkerIsDown(boolean verifiesAll) {
+        Workload workload =
+                verifiesAll ? Workload.getVariant(AUDIT_VARIANT) : Workload.getDefaultModeVariant(AUDIT_VARIANT);
+        try (var script = startRun(workload, 3)) {
+            script.cluster.workers.getFirst().kill();
+            assertFailsWithoutPause(script);
+        }
+    }
+
+    @Test
+    void failsRunWhoseModelThrowsAndWhoseStandbysNeedEveryMachine() {
+        Workload workload = Workload.getVariant(AUDIT_VARIANT);
+        long shardBytes = Arrays.stream(workload.spec.memoryBytes()).max().orElseThrow();
+        // Each worker has the memory for 4 of the 10 executors.
+        try (var script = new ScriptedRun(1, workload, 3, 4 * shardBytes + shardBytes / 2)) {
+            assertFailsWithoutPause(script);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usesMachineThatHasThrownTwiceAfterAnotherCrashes(boolean verifiesAll) {
+        Workload workload =
+                verifiesAll ? Workload.getVariant(AUDIT_VARIANT) : Workload.getDefaultModeVariant(AUDIT_VARIANT);
+        try (var script = startRun(workload, 3)) {
+            script.runUntilTick(5);
+            int finalTick = script.cluster.workload.spec.finalTick();
+            // An exception in a tick that two machines have reproduced is a corruption, which does not count.
+            while (FaultyMachines.findThrowingMachine(
+                            script.getRun(1).progress().discards(), finalTick)
+                    .isEmpty()) {
+                int discardCount = script.getRun(1).progress().discards().size();
+                script.cluster.engine.isThrowing = "machine-1"::equals;
+                script.runUntil(
+                        "a discard",
+                        () -> script.getRun(1).progress().discards().size() > discardCount);
+                script.cluster.engine.isThrowing = _ -> false;
+                script.runUntilTick(
+                        script.getRun(1).progress().discards().getLast().faultTick() + 5);
+            }
+            script.runUntilTick(script.getRun(1).getCommittedTick() + 40);
+            assertTrue(script.getRun(1).getCommittedTick() < finalTick);
+            script.cluster.workers.getFirst().kill();
+            script.runUntilTick(finalTick);
+
+            assertNeverPaused(script.getRun(1));
         }
     }
 
@@ -198,6 +251,24 @@ class MiscalculatingWorkerTest {
                 assertFalse(script.getRun(1).progress().discards().isEmpty());
             }
         }
+    }
+
+    private static void assertFailsWithoutPause(ScriptedRun script) {
+        script.cluster.checker.isEnabled = false; // It rejects every failed run.
+        script.cluster.engine.isThrowing = _ -> true;
+        script.runUntil("the failure", () -> script.getRun(1).lifecycle().hasFailure());
+
+        RunRecord run = script.getRun(1);
+        assertTrue(run.lifecycle().failure().contains("Injected failure"), run.lifecycle()::failure);
+        assertNeverPaused(run);
+    }
+
+    private static void assertNeverPaused(RunRecord run) {
+        assertEquals(
+                List.of(),
+                run.activity().events().stream()
+                        .filter(event -> event.type() == RunEvent.Type.PAUSE)
+                        .toList());
     }
 
     private static void assertFullyVerified(RunRecord run) {

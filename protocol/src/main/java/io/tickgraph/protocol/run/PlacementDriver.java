@@ -19,6 +19,7 @@ import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -167,9 +168,15 @@ final class PlacementDriver {
         if (view.isRestarting(plan.placement())) {
             detector.renewLoadingTimeout();
         }
+        Optional<Stall> storageStall = strandedPrimaries.findStall();
+        boolean isPauseDue = plan.shortages().isEmpty() ? storageStall.isPresent() : stalls.hasStallDelayElapsed();
+        // Avoiding a machine after a model exception is only a preference, so the run tries it instead of pausing.
+        if (isPauseDue && detector.stopAvoidingThrowingMachine()) {
+            stalls.restartStallDelay();
+        }
         stalls.recordShortages(
                 plan.shortages(),
-                strandedPrimaries.findStall(),
+                storageStall,
                 () -> HeapShortage.describeShortage(view).orElse(""));
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
 

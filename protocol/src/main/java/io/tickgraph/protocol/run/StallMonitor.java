@@ -129,7 +129,12 @@ final class StallMonitor {
         }
     }
 
-    private boolean hasStallDelayElapsed() {
+    /** Gives the next plans another {@code stallDelayNanos} to end a shortage before it pauses the run. */
+    void restartStallDelay() {
+        lastHealthyNanos = environment.getNanos();
+    }
+
+    boolean hasStallDelayElapsed() {
         return environment.getNanos() - lastHealthyNanos
                 >= environment.getSettings().run().stallDelayNanos();
     }

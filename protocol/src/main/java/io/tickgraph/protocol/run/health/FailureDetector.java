@@ -38,6 +38,7 @@ public final class FailureDetector {
     private FaultyMachines faultyMachines = FaultyMachines.NONE;
     private FaultyMachines identifiedMachines = FaultyMachines.NONE;
     private Optional<String> throwingMachine = Optional.empty();
+    private boolean avoidsThrowingMachine = true;
     private int replicaCount;
     private double loadingTimeoutNanos;
     private double longestResponseNanos;
@@ -83,6 +84,13 @@ public final class FailureDetector {
 
     public void setThrowingMachine(Optional<String> machine) {
         throwingMachine = machine;
+    }
+
+    /** Ignores the throwing machine for the rest of this detector's life. Returns whether it was avoided until now. */
+    public boolean stopAvoidingThrowingMachine() {
+        boolean wasAvoided = avoidsThrowingMachine && throwingMachine.isPresent();
+        avoidsThrowingMachine = false;
+        return wasAvoided;
     }
 
     public WorkerHealth getHealth(String name) {
@@ -186,7 +194,7 @@ public final class FailureDetector {
                 impairments.add(Impairment.DRAINED);
             }
             String machine = worker.getIdentity().machine();
-            if (throwingMachine.filter(machine::equals).isPresent()) {
+            if (avoidsThrowingMachine && throwingMachine.filter(machine::equals).isPresent()) {
                 impairments.add(Impairment.MODEL_EXCEPTION);
             }
             if (untrustedMachines.contains(machine)) {
