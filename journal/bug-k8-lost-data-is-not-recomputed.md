@@ -2,12 +2,11 @@
 
 **Found by** the earlier work on [lost blobs](lost-blobs.md), which documented it.
 
-**Symptom.** Three cases remain, besides [a snapshot that only a former rule reproduces](bug-k8-snapshot-lost-before-rule-correction.md):
+**Symptom.** Two cases remain, besides [a snapshot that only a former rule reproduces](bug-k8-snapshot-lost-before-rule-correction.md):
 
 1. The results of a jar's run of 0.1.0 or 0.2.0 are unreadable while its `configure` needs a file that is missing.
 2. A history blob is not restored after the loss of all copies, on every coordinator and three workers, if its SHA-256 cannot be reproduced and the run has no
    snapshot at the blob's last tick. The SHA-256 cannot be reproduced if 0.1.0 wrote the blob, or if it has later ticks of a deleted parent.
-3. The rows that a run with suspect ticks had yet to store are not recomputed, also those of the earlier ticks.
 
 **Cause.** A recomputation needs the rules that produced the ticks, and a hash that verifies it.
 
@@ -19,11 +18,9 @@ Cases 1 and 2 have no fix. In case 1, the names and types of the columns were ne
 `--execute-jar` on a machine that has it, the results are read. In case 2, the lost blob was the only record of the committed digests. An unverified recomputation could
 be served in their place, but would be a wrong answer whenever it differs.
 
-Case 3 once included [the lost parts before the suspect tick](bug-rows-before-suspect-tick-stay-lost.md), which are now recomputed. The same is probably
-possible for the rows that were never stored, but has not been tried: `OutputCoverage.findUnsealedEnd` would have to end at the last trusted tick.
+A third case, [the rows before a suspect tick](bug-rows-before-suspect-tick-stay-lost.md), was long taken to have no fix either, wrongly.
 
 **Test.** `StoredHistoryTest.restoresHistoryBlobThatCrossesAForkPoint`. `ModelJarTest.recoversSchemaOfStoredJarWithoutTheFileThatItRead` has an expected failure
 for case 1, and `StoredHistoryTest.failsForkInsideLostHistoryOfADeletedRun` shows case 2: the fork fails with the reason.
-`OutputCoverageTest.findsUnsealedRowsBeforeASuspectTick` has an expected failure for case 3.
 
 **Cost.** One recomputation per scenario of such a blob.

@@ -15,13 +15,16 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A pause during the first election left a new cluster without a leader](bug-bootstrap-never-elects-after-pause.md)
 - [A failed `cluster bootstrap` could not be repeated](bug-bootstrap-not-repeatable.md)
 - [The terms of a setup round ended the worker](bug-census-exhausts-worker-heap.md)
+- [`check` compared the names of counters only in the final tick](bug-check-compares-counter-names-only-at-end.md)
 - [`check` passed a run with unchecked counters or unreadable ticks](bug-check-ignores-counters-and-unreadable-ticks.md)
 - [`check` passed a run whose ticks could not be read](bug-check-passes-unreadable-ticks.md)
 - [`check` reported a violation in a correct fork](bug-check-reports-false-violation-in-fork.md)
 - [A classifier failed between two active ticks](bug-classifier-called-while-inactive.md)
 - [Clients waited too long, or not long enough](bug-client-timeouts.md)
 - [Commented-out rows became edges](bug-comment-rows-imported-as-edges.md)
+- [A leading row with the id `#` is skipped in a whitespace-separated file (open)](bug-comment-sign-as-leading-id.md)
 - [A prose comment was taken for the header](bug-comment-words-as-header.md)
+- [A part whose rows were all commented out was read as rows](bug-commented-part-read-as-rows.md)
 - [A commented-out row became an edge unless its file had recognized names](bug-commented-row-imported-without-known-header.md)
 - [A commented-out row of a series or of samples was used](bug-commented-row-in-scenario-table.md)
 - [With text ids, a commented-out row was an edge](bug-commented-row-with-text-ids.md)
@@ -40,7 +43,10 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A damaged start-up cache stopped a process for good](bug-damaged-startup-cache-stops-process.md)
 - [The dashboard's filter missed a number as its card showed it](bug-dashboard-filter-misses-shown-number.md)
 - [The dashboard's filter missed values below 0.001](bug-dashboard-filter-misses-small-values.md)
+- [One unreadable run hid the settings of later runs from the dashboard's filter](bug-dashboard-filter-stops-at-unreadable-run.md)
 - [The dashboard showed an earlier cluster's curves](bug-dashboard-shows-earlier-clusters-run.md)
+- [An open dashboard showed an undone run under its reused id](bug-dashboard-shows-undone-run-after-restore.md)
+- [A dashboard in a background tab showed the curves of an undone run](bug-dashboard-shows-undone-run.md)
 - [The dashboard showed `not measured` for a verification event](bug-dashboard-verification-not-measured.md)
 - [Python could not repeat a fork at a date after its parent's deletion](bug-date-fork-retry-needs-parent.md)
 - [People were detected and isolated in the tick of their death](bug-dead-counted-as-detected.md)
@@ -51,6 +57,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A partition of a Delta Lake table was imported with its deleted rows](bug-delta-partition-accepted.md)
 - [`demo` killed a worker and reported no takeover](bug-demo-reports-no-takeover.md)
 - [A demoted run did not regain its priority when disk space was freed](bug-demoted-run-ignores-freed-disk.md)
+- [Two dense runs were admitted together, and deadlocked within their disk reservations](bug-dense-runs-deadlock-within-disk-reservations.md)
 - [A derived random stream drew the declared one's values](bug-derived-stream-key-ignored.md)
 - [A run that could never start discarded a higher run's state without end](bug-disk-stalled-run-discards-higher-run.md)
 - [A drain counted a replica that lacked committed ticks](bug-drain-counts-outdated-replica.md)
@@ -72,8 +79,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [An export waited for a machine that had been drained](bug-export-after-shrink.md)
 - [A position was taken for a column's name](bug-export-categorical-position.md)
 - [An export gave a running run's memory to later runs](bug-export-gives-running-runs-memory-to-later-run.md)
+- [On one machine, the export of an old run's fork hung although the fork fitted the heap](bug-export-of-old-runs-fork-hangs-on-heap.md)
+- [An export on a machine that the run had excluded failed the run](bug-export-on-excluded-machine-fails-run.md)
 - [`export` replaced a file of a result directory](bug-export-replaces-result-file.md)
 - [An export of a large live run waited until that run ended](bug-export-waits-for-its-run.md)
+- [The export of a person with the text id `id` could not be imported](bug-export-with-id-named-id-refused.md)
+- [A valid field with line breaks could not be imported](bug-export-with-multiline-label-refused.md)
 - [Entries whose fsync had failed were later counted as durable](bug-failed-fsync-then-power-loss.md)
 - [The last ticks of an earlier release's run with a corrected rule cannot be checked for lost rows (open)](bug-failed-old-run-may-lack-last-rows.md)
 - [Two failures ended the repair of a run for good](bug-failed-repair-is-never-repeated.md)
@@ -128,6 +139,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`--people` hid the vertices of `NAME.v`](bug-graphalytics-people-drops-vertices.md)
 - [A group column's function was ignored](bug-group-column-function-ignored.md)
 - [A group column could return an index without a label](bug-group-label-index-unchecked.md)
+- [Runs of descending size ended a worker](bug-guaranteed-heap-parts-end-worker.md)
+- [The error for an id with a leading `#` named a remedy that was refused too](bug-hash-id-advice-incomplete.md)
 - [`--header` dropped the first edge below NumPy's header](bug-header-option-drops-edge-below-comment-header.md)
 - [`--header` still dropped an edge below other comment headers](bug-header-option-drops-edge-below-unknown-names.md)
 - [A header cell with a line break was refused](bug-header-with-line-break.md)
@@ -166,6 +179,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A coordinator voted without the histories that it could not fetch](bug-k9-voter-lacks-history.md)
 - [A fault test waited for a pause that a snapshot made unnecessary](bug-kill-at-snapshot-tick-skips-pause.md)
 - [`cluster start` could create a second commit log](bug-killed-first-start-creates-second-log.md)
+- [After an upgrade, a coordinator that was killed while it copied the commit log refused every start](bug-killed-join-after-upgrade-refuses-restart.md)
 - [A local run that was killed during its cleanup could not be repeated](bug-killed-local-run-cleanup-blocks-repetition.md)
 - [A current coordinator deleted the only current log (open in part)](bug-known-k1-two-outdated-coordinators.md)
 - [The old values of a checkpoint exceeded a worker's memory](bug-known-k11-checkpoint-copy-exceeds-memory.md)
@@ -197,20 +211,26 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A lost page of finished runs blocked submissions](bug-lost-page-blocks-submissions.md)
 - [`/metrics` reported no quorum while a page of finished runs was unreadable](bug-lost-page-hides-metrics.md)
 - [One half-open connection hung a command for good](bug-lost-response-hangs-client.md)
+- [A result directory did not record that its tables may lack rows](bug-lost-rows-warning-not-recorded.md)
+- [A malformed chunked body got status 503](bug-malformed-chunk-gets-503.md)
 - [Many fields times many shards ended the worker](bug-many-fields-end-worker.md)
 - [Two runs of thousands of shards stalled their worker and coordinator](bug-many-shards-exhaust-heap.md)
 - [A miscalculated setup round was committed, and counted as verified](bug-miscalculated-setup-term-is-committed.md)
+- [Miscalculated state outside the digest was committed as verified](bug-miscalculated-timer-is-committed-as-verified.md)
 - [One machine that kept miscalculating failed a run that the others could finish](bug-miscalculating-worker-fails-run.md)
 - [Without a standby, a miscalculated tick is committed (open)](bug-miscalculation-without-a-standby.md)
 - [A missing part went unnoticed in a directory or a pattern](bug-missing-part-in-directory-accepted.md)
+- [`--set model.name` was ignored for a jar with `class`](bug-model-name-override-ignored.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
 - [A run on a nearly full disk hung after a failover or a pre-emption](bug-new-epoch-waits-for-log-headroom.md)
 - [One code became the labels `1` and `1.0`](bug-numeric-label-split-across-parts.md)
 - [An earlier release's graph export was refused](bug-old-graph-export-refused.md)
-- [Without a standby, the recomputed rows of an earlier release's run are not compared (open)](bug-old-runs-recomputed-rows-are-not-compared.md)
+- [A stored run's unsent payloads failed its fork's recovery](bug-old-payloads-fail-fork-recovery.md)
+- [Without a standby, the recomputed rows of an earlier release's run were not compared](bug-old-runs-recomputed-rows-are-not-compared.md)
 - [Older runs pre-empted another owner's run that was ahead of them](bug-older-runs-preempt-fair-share-backfill.md)
 - [A run paused for good when its only machine was replaced](bug-one-machine-replaced.md)
 - [A run that preceded the only worker's heartbeat never started](bug-one-machine-submit-before-worker.md)
+- [One miscalculation in a recomputation withdrew the right ticks of a jar](bug-one-recomputation-withdraws-replayed-ticks.md)
 - [A coordinator that could not reach the commit log kept its runs](bug-one-way-partition-freezes-run.md)
 - [The recovery from outdated coordinators halted on a worker's witness](bug-outdated-procedure-halts-on-worker-witness.md)
 - [Processes executed the previous build from the start-up cache](bug-outdated-startup-cache-used.md)
@@ -238,9 +258,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A weekly table had an extra row while its run was unfinished](bug-period-table-has-extra-row-during-run.md)
 - [Pre-emptions and unrelated faults failed a correct run](bug-preemptions-count-as-corrupt-attempts.md)
 - [The Python client deadlocked on a command's stdout](bug-python-deadlocks-on-stdout.md)
+- [The handle of an undone run returned the tables of another run](bug-python-handle-reads-and-deletes-other-run.md)
 - [Python raised `OSError` for an override above 128 KiB](bug-python-long-override-raises-oserror.md)
 - [Python did not report rows that an earlier release may have lost](bug-python-omits-lost-rows-warning.md)
 - [Python raised the base exception in an outage](bug-python-outage-wrong-exception.md)
+- [A `request_id` of type `UUID` or `int` was reported as a reused run id](bug-python-request-id-reported-as-reused.md)
+- [After a restoration, a Python `Run` read, forked and deleted the other run with its id](bug-python-run-acts-on-reused-id.md)
 - [`read_table` silently omitted committed ticks](bug-python-table-silently-truncated.md)
 - [`read_ticks` lacked the counters that a fork adds](bug-python-ticks-lack-fork-counters.md)
 - [Python truncated a label at NUL](bug-python-truncates-label-at-nul.md)
@@ -278,10 +301,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [`verify = "replay"` continued a sampled run](bug-resume-keeps-sampled-verify.md)
 - [A local run resumed with an earlier release's results](bug-resumed-local-run-is-uncorrected.md)
 - [A paused run lost its priority after a worker's outage](bug-resumed-run-loses-priority.md)
+- [A resumed sweep took another run for its fork after a restoration](bug-resumed-sweep-stores-other-run-after-restore.md)
 - [An outdated log grew past the sequence that a worker had seen](bug-rollback-guard-counts-own-proposals.md)
 - [Codes that a spreadsheet had rounded became an integer attribute](bug-rounded-codes-in-people-table.md)
 - [Ids rounded to six digits merged people](bug-rounded-ids-merged.md)
 - [The engine's row buffers kept a whole tick's rows on the heap](bug-row-buffers-keep-a-tick.md)
+- [The lost rows before a suspect tick were never recomputed](bug-rows-before-suspect-tick-stay-lost.md)
 - [Output rows below their limit ended the worker or stalled the run](bug-rows-below-limit-end-worker.md)
 - [`rt` of an unfinished run looked final](bug-rt-of-unfinished-run-looks-final.md)
 - [`run` replaced the results of a concurrent command](bug-run-ignores-locked-output.md)
@@ -297,13 +322,16 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Send queues kept spilled outboxes on the heap](bug-send-queues-outside-heap-budget.md)
 - [The log of setup rounds grew quadratically with the seeds](bug-setup-log-of-count-seeds-ends-worker.md)
 - [Stopping a worker counted as a crash of the jar](bug-shutdown-counts-as-jar-crash.md)
+- [The disk estimate of `results` omitted the file that sorts a large tick](bug-size-estimate-omits-sort-file.md)
 - [`--skip-lines` dropped the first rows of later parts](bug-skip-lines-drops-rows-of-later-parts.md)
+- [A slow worker with only standbys set the rate of commits](bug-slow-standby-sets-commit-rate.md)
 - [A Slurm job ended if a coordinator failed before `bootstrap`, or if one `status` failed](bug-slurm-job-ends-before-bootstrap.md)
 - [The Slurm job did not start on nodes whose name is a loopback address](bug-slurm-job-fails-on-debian-hosts.md)
 - [SNAP parts that each declare the total were refused](bug-snap-parts-with-total-count-refused.md)
 - [A faulty disk made the leader evict snapshots](bug-snapshots-evicted-beside-faulty-disk.md)
 - [Several snapshots in one update could exceed the size of a command](bug-snapshots-exceed-command-size.md)
 - [The time of SocioPatterns rows was read as an id](bug-sociopatterns-time-as-id.md)
+- [A row whose text id started with `# ` or `% ` was skipped as a comment](bug-spaced-hash-id-skipped-as-comment.md)
 - [One burst of spilled bytes limited a run's log for good](bug-spill-reserve-never-falls.md)
 - [Spill files and checkpoints of one run's rows filled a small disk](bug-spilled-rows-block-their-own-seal.md)
 - [Runs that cannot be recomputed deadlocked on the disk space of their spilled rows](bug-spilled-rows-deadlock-runs-on-disk.md)
@@ -320,12 +348,16 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A run waited without a reason for a primary on a hung disk](bug-stranded-primary.md)
 - [A copy of a part doubled its edges](bug-stray-part-doubles-edges.md)
 - [Stray quotes still joined rows that had spaces](bug-stray-quotes-drop-rows-with-spaces.md)
+- [Stray quotes still joined rows with a trailing separator or text ids](bug-stray-quotes-drop-rows-with-trailing-separator.md)
 - [Two stray quotes dropped the rows between them](bug-stray-quotes-join-rows.md)
+- [Stray quotes still joined rows in the header, beside `""`, and with `--escaped-formulas`](bug-stray-quotes-still-drop-rows.md)
 - [Differences were from the wrong point of the baseline's grid](bug-sweep-baseline-with-grid.md)
 - [A sweep could not resume after a fork's parent was deleted](bug-sweep-blocked-after-parent-deletion.md)
 - [A sweep's charts invented and omitted ticks](bug-sweep-chart-pads-with-zero.md)
 - [`--delete-runs` deleted a graph that a user had stored with `run`](bug-sweep-deletes-graph-of-later-run.md)
+- [After a restoration, `--delete-runs` could delete a user's upload](bug-sweep-deletes-upload-after-restoration.md)
 - [`--delete-runs` deleted a user's graph](bug-sweep-deletes-users-graph.md)
+- [A sweep that set `model.class` and `model.name` discarded the class](bug-sweep-drops-model-class.md)
 - [A sweep's file override discarded a grid value](bug-sweep-file-discards-grid-key.md)
 - [A sweep forked on the wrong date](bug-sweep-fork-date-uses-base-calendar.md)
 - [A file-system snapshot of a sweep could delete the original's runs](bug-sweep-id-shared-by-snapshot.md)
@@ -334,9 +366,12 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [A sweep on a graph with many labels exhausted a coordinator's heap](bug-sweep-on-many-labels-kills-coordinator.md)
 - [A sweep reported another run's results under a row's label](bug-sweep-reuses-other-runs-directory.md)
 - [A repeated sweep stopped at a damaged manifest](bug-sweep-stops-at-damaged-manifest.md)
+- [A sweep that outlasted a restoration stored the results of another run](bug-sweep-stores-other-runs-results-after-restoration.md)
 - [A sweep took a full disk for an outage](bug-sweep-waits-on-full-disk.md)
 - [A table that one fork removed and the next added again had a gap](bug-table-added-again-has-gap.md)
+- [A threshold sweep refused a fork that is valid only in the middle of a run](bug-threshold-fork-valid-only-in-between.md)
 - [A threshold sweep refused a valid fork](bug-threshold-sweep-refuses-valid-fork.md)
+- [A machine that caused model exceptions or wrong signal totals failed a valid run](bug-throwing-worker-fails-run.md)
 - [A certain infection with a tiny multiplier infected nobody](bug-tiny-strength-infects-nobody.md)
 - [A write that lacked only its last byte could keep a member from starting](bug-torn-checksum-byte-stops-member.md)
 - [Trimming left all copies in one rack](bug-trimming-leaves-one-rack.md)
@@ -358,6 +393,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [Unused metadata of pandas made a file unreadable](bug-unused-pandas-metadata-refuses-parquet.md)
 - [The advice of a refused upgrade failed for a pre-empted jar](bug-upgrade-advice-for-preempted-jar.md)
 - [The upgrade check missed most reasons for which a jar's run cannot continue](bug-upgrade-check-misses-jar-rules.md)
+- [The upgrade's check missed two kinds of snapshot that only the earlier release can recompute](bug-upgrade-check-misses-needed-snapshots.md)
 - [A coordinator without a page upgraded while the others refused](bug-upgrade-check-skips-missing-page.md)
 - [An upgrade dropped the unsealed rows of a run with a corrected rule](bug-upgrade-drops-unsealed-rows.md)
 - [An upgrade dropped the rows of a jar's run although one coordinator refused it](bug-upgrade-of-old-jar-run-drops-rows.md)

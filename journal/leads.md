@@ -25,7 +25,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
 - A miscalculation inside the encoder of a checkpoint is found only by a replay of later records. Runs of earlier releases do not compare state outside the digest.
 - A fork that replaces the jar of an earlier release's run can still [fail its recovery from tick 0](bug-old-payloads-fail-fork-recovery.md).
-- For a run with suspect ticks, `results` may name more written ticks than its tables have.
+- The recomputation for an export or fork of an earlier release's run, or of its fork, compares only digests and counters with the history.
 - A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
 - A fork of an earlier release's jar keeps its parallel calls, so `verify` or a repair with another thread count may differ from it. Seen for `verify`.
 - Under CPU overload, the fixed timeout between peers isolates healthy workers. Seen.
@@ -38,6 +38,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - An evicted snapshot's blobs stay until 45 s after their creation, so a run can wait that long for disk. Seen.
 - Standbys yield in vain if fragmentation, or other runs' primaries on the heap, keep a run paused. They also gather on some workers.
 - After a failover, one further tick is released beside the committed, unsealed rows.
+- The second executors of a recomputation do not yield their heap to a later run.
 - No command cancels a recomputation. A stall that a faulty disk causes can pre-empt a run that exceeds its reservation.
 - One miscalculated replay of a committed tick fails a jar's run and marks the tick, since a rarely irreproducible jar looks the same.
 - Once, at a load average of 140, `demo` reported no takeover. It now kills another worker, but the cause was not reproduced.
@@ -51,6 +52,8 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 
 ## Clients and the importer
 
+- The tables of scenarios and a sweep's samples accept fields that span lines, so two stray quotes are not detected there.
+- A restoration between a sweep's upload and its first submission is not detected. `check` does not detect one either.
 - An exported row that equals its whole header is refused by the printed import command, with a remedy.
 - The rule for commented rows does not span the parts of EpiHiper, SocioPatterns or Graphalytics vertex files.
 - After a restoration, a run id that a user has stored may name another run, and `run --output` may have written ticks that the run no longer has.

@@ -216,14 +216,18 @@ public final class RunResults {
         }
         int lastReproducedTick = Math.min(lastTick, status.firstSuspectTick() - 1);
         String writtenTicks = "no results";
+        String missingRows = "";
         if (lastReproducedTick >= firstSelectedTick) {
             Extent extent = followRun(
                     status, outputDirectory, () -> new Target(lastReproducedTick, true), listener, waitListener);
             writtenTicks = "only ticks " + extent.firstTick() + ".." + extent.lastTick();
+            missingRows =
+                    extent.describeMissingRows().map(text -> " (" + text + ")").orElse("");
         }
         throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId + " could not be reproduced, so "
                 + writtenTicks + " were written to "
-                + outputDirectory.getPath() + ". Check earlier ticks with 'tickgraph verify' before using them. "
+                + outputDirectory.getPath() + missingRows
+                + ". Check earlier ticks with 'tickgraph verify' before using them. "
                 + status.reason());
     }
 

@@ -43,7 +43,7 @@ public record Lifecycle(
         return !failure.isEmpty();
     }
 
-    /** Returns whether unsealed output rows are regenerated. A failure does not invalidate the committed ticks. */
+    /** Returns whether unsealed output rows are regenerated without a request. A failure does not invalidate the committed ticks. */
     public boolean recomputesOutputs() {
         return firstSuspectTick.isEmpty();
     }

@@ -65,20 +65,19 @@ public final class OutputCoverage {
         return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.lastTick() + 1, endTick));
     }
 
-    /** Returns the committed ticks whose rows were not yet stored when {@code run} was retired, up to the next fork point. */
+    /** Returns the trusted ticks whose rows were not yet stored when {@code run} was retired, up to the next fork point. */
     public static Optional<TickRange> findUnsealedEnd(RunRecord run) {
         int firstTick = run.getOutputTick() + 1;
-        return run.lifecycle().isRetired() && run.lifecycle().recomputesOutputs() && firstTick <= run.getCommittedTick()
-                ? Optional.of(
-                        new TickRange(firstTick, run.getSpec().limitToScenario(firstTick, run.getCommittedTick())))
+        int lastTick = run.getLastTrustedTick();
+        return run.lifecycle().isRetired() && firstTick <= lastTick
+                ? Optional.of(new TickRange(firstTick, run.getSpec().limitToScenario(firstTick, lastTick)))
                 : Optional.empty();
     }
 
     /** A jar whose ticks were executed once may give other rows or digests today, which a mere read must not bring about. */
     public static boolean mayRecomputeEnd(RunRecord run) {
-        return run.lifecycle().recomputesOutputs()
-                && run.getSpec().listLineage().stream()
-                        .allMatch(spec -> spec.modelJar().isEmpty() || spec.executesTwice());
+        return run.getSpec().listLineage().stream()
+                .allMatch(spec -> spec.modelJar().isEmpty() || spec.executesTwice());
     }
 
     /** Extends the last parts of the retired {@code run} like a recomputation, if its former frontier shows no later rows. */

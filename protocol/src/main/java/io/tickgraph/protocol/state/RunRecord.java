@@ -103,10 +103,11 @@ public record RunRecord(
 
     /**
      * Returns whether the run was retired before its last output rows were stored, so that the leader must recompute them.
-     * Those of a {@code FAILED} run are recomputed only on request, since most are never read.
+     * Those of a {@code FAILED} run, or of one with suspect ticks, are recomputed only on request, since most are never read.
      */
     public boolean lacksOutputs() {
         return lifecycle.phase() != RunState.FAILED
+                && lifecycle.recomputesOutputs()
                 && OutputCoverage.findUnsealedEnd(this).isPresent();
     }
 

@@ -2,8 +2,8 @@ package io.tickgraph.protocol.state;
 
 import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.protocol.state.OutputCoverage.TickRange;
 import io.tickgraph.storage.BlobRef;
@@ -67,10 +67,8 @@ class OutputCoverageTest {
         RunRecord unsealed = fixture.getRun(1).withArchive(Archive.EMPTY);
         assertEquals(Optional.of(new TickRange(0, FINAL_TICK)), OutputCoverage.findUnsealedEnd(unsealed));
         RunRecord suspect = unsealed.withLifecycle(unsealed.lifecycle().withSuspectTick(6));
-        expectFailure(
-                AssertionError.class,
-                "but was: <Optional.empty>",
-                () -> assertEquals(Optional.of(new TickRange(0, 5)), OutputCoverage.findUnsealedEnd(suspect)));
+        assertEquals(Optional.of(new TickRange(0, 5)), OutputCoverage.findUnsealedEnd(suspect));
+        assertFalse(suspect.lacksOutputs());
     }
 
     @Test

@@ -207,6 +207,18 @@ class StoredDataRoutesTest {
     }
 
     @Test
+    void recomputesUnsealedRowsBeforeASuspectTick() throws Exception {
+        long runId = storeRunWithoutLastParts(UnaryOperator.identity(), new RunChange.ReportFault(15, "differs", 0));
+        JsonNode status = api.assertStatus(200, "GET", "/api/v1/runs/" + runId);
+        assertEquals(15, status.path("first_suspect_tick").asInt(), status::toString);
+
+        JsonNode outputs = readOutputsAndDeleteRun(runId);
+
+        assertEquals(14, outputs.path("output_tick").asInt(), outputs::toString);
+        assertEquals(14, getLastPartTick(outputs));
+    }
+
+    @Test
     void repairsGapInTheOutputsOfAFailedRun() throws Exception {
         List<BlobRef> wrongBlobs = RunSpecs.createGraphRecord(registerGraph(8)).shards();
         long runId = storeRunWithoutLastParts(
