@@ -44,9 +44,10 @@ are therefore rough. Each run without a pause was the first of its cluster. All 
 Heavy shards without spare memory, which the replay would rebuild again and again, were not measured.
 
 **A restriction to one machine with spare memory** is not safe either: the second row of the first table is such a cluster. Also, where the executors of a paused run take 42% of the heap limit,
-a second run starts beside it today, and suspends it with the replay. A local replay yields native memory to primaries (`MemoryBudget.Use.LOCAL_REPLAY`), but `ShardLoader` requests its heap
-as that of a required executor. A fix would have to make that heap optional and release it on demand, report to the coordinator which replays fit, and commit without the others or after a
-timeout. That was not built. It would still leave out clusters without spare memory, and no replay on one CPU can reveal an error that recurs in both executions.
+a second run starts beside it today, and suspends it with the replay. In these trials, `ShardLoader` requested a local replay's heap
+as that of a required executor. [A later fix](bug-export-of-old-runs-fork-hangs-on-heap.md) made it optional, after which `ExecutorHeapLimitTest` passes with the change; nothing else was repeated.
+The change is still not merged. That heap does not yield to a later run, commits would wait for a replay without a timeout, and heavy shards are untested.
+It would still leave out clusters without spare memory, and no replay on one CPU can reveal an error that recurs in both executions.
 
 **Test.** `MiscalculationTest.commitsNoMiscalculatedTickWithoutAStandby` is expected to fail.
 
