@@ -10,9 +10,9 @@ built-in model is committed. It lies beyond `verified_tick`, and a `verification
 **Fix.** None in the product. Waiting would stop runs that fit today, and is what `verify = "all"` does.
 
 A replay on the same worker, [rejected at first](default-standbys.md#options), was then tried. Three conditions change from `replaysAll` to `replaysAll || prefersStandbys`: the
-second program in `RunInputs`, and the commit rule and `localReplayShards` in `RunCoordinator`. It finds the transient error of the test below. It was not merged, because it stops
-runs that complete today, and so breaks the guarantee that a run [fits wherever it fits with `"sampled"`](../docs/guarantees.md#standbys-of-a-built-in-model).
-Three cases of `ExecutorHeapLimitTest` fail with it: two runs never end, and one is suspended for a run of lower priority.
+second program in `RunInputs`, and the commit rule and `localReplayShards` in `RunCoordinator`. It finds the transient error of the test below. It was not merged, because it stopped
+runs that complete today, and so broke the guarantee that a run [fits wherever it fits with `"sampled"`](../docs/guarantees.md#standbys-of-a-built-in-model).
+Three cases of `ExecutorHeapLimitTest` failed with it: two runs never ended, and one was suspended for a run of lower priority.
 
 Simulated seconds until the last commit, and in parentheses the longest commit gap, for one seed:
 
