@@ -2,8 +2,8 @@
 
 **Found by** a review of the importer, by a model.
 
-**Symptom.** The file `# b`, `a b`, `b c` without a header imports two edges. Of the lines above the first row that start with `#` or
-`%`, only the last is checked, and only if no space follows the sign.
+**Symptom.** The file `# b`, `a b`, `b c` without a header imports two edges. A line above the first row that starts with `#` or
+`%` is checked only if no space follows the sign.
 
 **Cause.** `# b` is both a row of two text ids and the usual form of a leading comment, such as `# contacts` or KONECT's
 `% bip unweighted` above three columns. The bytes are equal, so no rule tells them apart.

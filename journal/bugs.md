@@ -201,6 +201,7 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [With `--header`, the header of a later part became an edge](bug-later-part-header-imported-as-edge.md)
 - [Short pauses of the leader postponed repairs without limit](bug-leader-pauses-postpone-output-repair.md)
 - [No run started while the leader was cut off from the workers](bug-leader-without-workers-starts-nothing.md)
+- [A leading row with an id such as `#a` was dropped if a comment followed](bug-leading-hash-id-above-comment-is-dropped.md)
 - [The chart's legend showed another tick after a resize](bug-legend-tick-after-resize.md)
 - [A life table's last row ignored its `n`](bug-life-table-last-row-ignores-n.md)
 - [`verify = "all"` hung or was ignored without a cluster](bug-local-run-verify-all-hangs.md)
@@ -220,6 +221,8 @@ One file per bug. The [README](../README.md#known-issues) lists the open ones, a
 - [One machine that kept miscalculating failed a run that the others could finish](bug-miscalculating-worker-fails-run.md)
 - [Without a standby, a miscalculated tick is committed (open)](bug-miscalculation-without-a-standby.md)
 - [A missing part went unnoticed in a directory or a pattern](bug-missing-part-in-directory-accepted.md)
+- [A model exception paused its run while one of three workers was down](bug-model-exception-pauses-run-with-dead-worker.md)
+- [A model exception paused a run with `verify = "all"` that needed every machine](bug-model-exception-pauses-verify-all-run.md)
 - [`--set model.name` was ignored for a jar with `class`](bug-model-name-override-ignored.md)
 - [A series within a referenced file was ignored](bug-nested-series-file-ignored.md)
 - [A run on a nearly full disk hung after a failover or a pre-emption](bug-new-epoch-waits-for-log-headroom.md)

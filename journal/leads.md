@@ -25,6 +25,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 - On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
 - A miscalculation inside the encoder of a checkpoint is found only by a replay of later records. Runs of earlier releases do not compare state outside the digest.
 - A fork that replaces the jar of an earlier release's run can still [fail its recovery from tick 0](bug-old-payloads-fail-fork-recovery.md).
+- After a relative had lowered a run's suspect tick, an obsolete failed repair made `results` fail for about a minute. Seen once.
 - The recomputation for an export or fork of an earlier release's run, or of its fork, compares only digests and counters with the history.
 - A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
 - A fork of an earlier release's jar keeps its parallel calls, so `verify` or a repair with another thread count may differ from it. Seen for `verify`.

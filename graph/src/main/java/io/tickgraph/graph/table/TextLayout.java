@@ -150,6 +150,7 @@ public record TextLayout(
                             && columnNames.equals(List.of(TextSample.splitLine(comment, candidate))))) {
                 return;
             }
+            // With whitespace, hasFieldsOfRow would refuse any prose with as many words as a row.
             boolean isWhitespace = delimiter == Delimiter.WHITESPACE;
             if (!knownComments.contains(comment)
                     && (isWhitespace ? mayBeRow(line.text()) : hasFieldsOfRow(line.text()))) {
@@ -158,9 +159,6 @@ public record TextLayout(
                         line.number(),
                         Row.quoteText(line.text())
                                 + " could be a comment or data. Add a header above the data, or remove the comment.");
-            }
-            if (isWhitespace) {
-                return; // Any prose with as many words as a row would be refused.
             }
         }
     }

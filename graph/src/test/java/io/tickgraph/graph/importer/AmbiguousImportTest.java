@@ -210,6 +210,14 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
+    void rejectsLeadingRowAboveAComment() throws IOException {
+        ImportOptions options = createDirectedOptions("#a b\n# end of list\nc d\nd e\n");
+        options.idType = IdType.TEXT;
+        options.hasHeader = false;
+        assertRejected(options, "line 1", "comment or data");
+    }
+
+    @Test
     void dropsNoRowWithTextIds() throws IOException {
         ImportOptions options = createDirectedOptions("source,target\na,b\n# ignored note\n\"#\",b\n\"# 1\",b\n");
         options.idType = IdType.TEXT;
