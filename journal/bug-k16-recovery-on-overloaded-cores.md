@@ -12,6 +12,9 @@ erased and started again, once each way:
 
 The second loss came later in the runs, so it had more ticks to recompute.
 
+The independent check of commit 8b0b5f21 showed it again, on six cores that a full test run shared. After the loss of all disks, one run with 300 history words committed nothing for 146 s,
+above the check's 120 s. Its recomputation ended after about 90 s. The rest was presumably the replay of its primaries, and the wait for standbys, whose timeout grows with a tick's compute time.
+
 **Cause.** No wait or deadlock: both recomputations advanced. The 78 s of CPU time alone take 130 s on 0.6 cores, which matches the [138 and 141 s](backups.md) first seen.
 Most of it is fixed cost of five new JVMs. Of the 149 s, their JIT compilers took 67, their event loops 46 and their compute threads 4.
 The recomputations also isolated a healthy worker 16 times, which moved its shards.
