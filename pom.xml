@@ -33,6 +33,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- bin/test runs the linters in another directory, concurrently with the tests. -->
+    <build.directoryName>target</build.directoryName>
 
     <!-- The dependency order. Each module sets dependencies.allowed to the modules before it. -->
     <modules.through.api>io.tickgraph:tickgraph-api</modules.through.api>
@@ -110,6 +112,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.directoryName}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -144,7 +147,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-OmitStackTraceInFastThrow</argLine>
+            <argLine>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --add-exports=java.base/jdk.internal.module=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-OmitStackTraceInFastThrow</argLine>
           </configuration>
         </plugin>
         <plugin>
@@ -199,7 +202,8 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs>
-                <arg>-Xlint:all</arg>
+                <!-- The engine uses the Vector API, of which the category "incubating" only announces the status. -->
+                <arg>-Xlint:all,-incubating</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

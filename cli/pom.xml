@@ -11,6 +11,8 @@
   <properties>
     <dependencies.allowed>${modules.through.server}</dependencies.allowed>
     <release.apiDirectory>maven-repository/io/tickgraph/tickgraph-api/${project.version}</release.apiDirectory>
+    <!-- The tests mostly wait for one child process. Surefire starts this many JVMs per core, at least one. -->
+    <forkCount>0.2C</forkCount>
   </properties>
 
   <dependencies>

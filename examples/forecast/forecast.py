@@ -53,10 +53,9 @@ def compute_forecast(runs: list[Run], observed: pd.DataFrame, fork_count: int) -
         for seed, run in enumerate(runs * fork_count, start=1000)
     ]
     tables = [fork.wait_for_completion(shows_progress=False).read_table("weekly_counts_by_region") for fork in forks]
-    # A region has no rows before its first case.
     cases = pd.concat(
         [table[table["tick"] > fork_tick].set_index(["region", "date"])["new_I"] for table in tables], axis="columns"
-    ).fillna(0)
+    )
     quantiles = pd.concat(
         cases.quantile(level, axis="columns").rename("value").reset_index().assign(level=level)
         for level in QUANTILE_LEVELS

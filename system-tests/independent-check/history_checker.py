@@ -155,25 +155,17 @@ class HistoryChecker:
             executing_id = run["parent_run_id"] if verified_tick < run["fork_tick"] else run_id
             is_expected = self._is_announced(executing_id, verified_tick + 1)
         self._check_condition("verified_tick follows `verify`", is_expected, (evidence, verified_tick))
-        is_bounded = verified_tick <= self._find_max_verified_tick(run)
-        self._check_condition("verified_tick excludes ticks executed once", is_bounded, (evidence, verified_tick))
-
-    def _find_max_verified_tick(self, run: Record) -> int:
-        """An announced range of commits after one execution has at least one such tick, at the latest its last."""
-        events = [event for event in self.last_events.get(run["run_id"], []) if event["type"] == "verification"]
-        last_ticks: list[int] = [event["from_tick"] - 1 for event in events[1:]] + [run["final_tick"]]
-        for event, last_tick in zip(events, last_ticks, strict=False):
-            if "after one execution" in event["detail"]:
-                return last_tick - 1
-        return last_ticks[-1]
+        if run["state"] == "COMPLETED":
+            is_verified = verified_tick == run["final_tick"]
+            self._check_condition("a completed run is verified", is_verified, (evidence, verified_tick))
 
     def _is_announced(self, run_id: int, tick: int) -> bool:
-        """Returns whether the run's events put `tick` among the commits after one execution, or have dropped it."""
+        """Returns whether the run's events put `tick` among the deferred ticks, or have dropped it."""
         events = self.last_events.get(run_id, [])
         if len(events) >= MAX_EVENT_COUNT and events[0]["to_tick"] >= tick:
             return True
         earlier_events = [event for event in events if event["type"] == "verification" and event["from_tick"] <= tick]
-        return bool(earlier_events) and "after one execution" in earlier_events[-1]["detail"]
+        return bool(earlier_events) and "before their second execution" in earlier_events[-1]["detail"]
 
     def _check_served_tick(self, run_id: int, tick: int) -> None:
         if run_id in self.irreproducible_run_ids:

@@ -264,6 +264,14 @@ def test_summary_reports_machines_that_a_restarted_coordinator_does_not_know(pag
     page.wait_for_text("cluster-summary", "· 1 live worker · at least 2 machines missing$")
 
 
+def test_drained_worker_that_has_stopped_shows_both_states(page: Page) -> None:
+    page.transform_responses(
+        "/cluster",
+        "(cluster) => ({ ...cluster, unreachable_workers: [{ ...cluster.workers[0], name: 'gone', drained: true }] })",
+    )
+    page.wait_for_text("workers", r"gone\s+drained\s+unreachable")
+
+
 def test_takeover_has_one_row_with_all_shards_and_the_time_lost(page: Page, active_run: Run) -> None:
     shared_fields = {"time": "1970-01-01T00:00:01.400Z", "from_tick": 2679, "to_tick": 3166, "worker": "worker-1"}
     shared_fields |= {"lost_millis": 500, "recovery_tick": 3170, "ongoing": False}

@@ -2,10 +2,11 @@
 
 from tickgraph.cluster import Cluster
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError, TickgraphError
-from tickgraph.run import Run, RunStatus
+from tickgraph.run import ArchiveStatus, Run, RunStatus
 from tickgraph.sweep import SweepResults, run_sweep
 
 __all__ = [
+    "ArchiveStatus",
     "Cluster",
     "ClusterUnavailableError",
     "InvalidInputError",

@@ -98,3 +98,8 @@ def create_command_error(command_name: str, exit_status: int, error_output: str)
 def resolve_path(path: PathArgument) -> Path:
     """Returns an absolute path, which survives a change of directory and is never parsed as an option."""
     return Path(path).expanduser().absolute()
+
+
+def resolve_url(url: PathArgument) -> str:
+    """Like resolve_path, for an archive's URL."""
+    return url if isinstance(url, str) and "://" in url else str(resolve_path(url))

@@ -5,7 +5,7 @@ import uuid
 from typing import Any
 
 from tickgraph._labels import Labels, Priority
-from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._launcher import PathArgument, resolve_path, resolve_url, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
 from tickgraph.errors import InvalidInputError
@@ -63,8 +63,13 @@ class Cluster:
         name: str = "",
         owner: str | None = None,
         priority: Priority = "normal",
+        archive_url: PathArgument | None = None,
+        archive_interval_seconds: int | None = None,
     ) -> Run:
-        """Validates the scenario, uploads what the cluster lacks and queues the run."""
+        """Validates the scenario, uploads what the cluster lacks and queues the run.
+
+        With archive_url, a directory or s3://BUCKET/PREFIX, the run is archived while it continues, and at its end.
+        """
         request_id = str(request_id or uuid.uuid4())
         run_id = run_command(
             [
@@ -74,7 +79,35 @@ class Cluster:
                 f"--request-id={request_id}",
                 "--detach",
                 *Labels(name, owner, priority).format_options(),
+                *_format_archive_options(archive_url, archive_interval_seconds),
                 *(f"--set={override}" for override in format_overrides(overrides)),
+                *self.command_options,
+            ]
+        )
+        return Run(self._session, int(run_id), request_id)
+
+    def restore_run(
+        self,
+        url: PathArgument,
+        *,
+        is_read_only: bool = False,
+        request_id: str | None = None,
+        name: str = "",
+        owner: str | None = None,
+        priority: Priority = "normal",
+        archive_url: PathArgument | None = None,
+        archive_interval_seconds: int | None = None,
+    ) -> Run:
+        """Creates a run from the archive at url. An unfinished run continues, unless is_read_only."""
+        request_id = str(request_id or uuid.uuid4())
+        run_id = run_command(
+            [
+                "restore",
+                resolve_url(url),
+                f"--request-id={request_id}",
+                *(["--read-only"] if is_read_only else []),
+                *Labels(name, owner, priority).format_options(),
+                *_format_archive_options(archive_url, archive_interval_seconds),
                 *self.command_options,
             ]
         )
@@ -99,3 +132,8 @@ class Cluster:
             overrides,
             request_id,
         )
+
+
+def _format_archive_options(url: PathArgument | None, interval_seconds: int | None) -> list[str]:
+    values_by_option = {"--archive": None if url is None else resolve_url(url), "--archive-interval": interval_seconds}
+    return [f"{option}={value}" for option, value in values_by_option.items() if value is not None]

@@ -16,7 +16,7 @@ from tqdm.auto import tqdm
 
 from tickgraph._calendar import Calendar, DateArgument, TickArgument, format_tick
 from tickgraph._labels import Labels, Priority
-from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._launcher import PathArgument, resolve_path, resolve_url, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._selection import FileFormat, Selection
 from tickgraph._session import Session
@@ -25,6 +25,18 @@ from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFail
 
 POLL_INTERVAL_SECONDS = 0.2
 TYPICAL_ROWS_PER_VERTEX_TICK = 0.04
+
+
+@dataclasses.dataclass(frozen=True)
+class ArchiveStatus:
+    """One archive of a run. error says why its last update failed. A number that does not apply is -1."""
+
+    url: str
+    archived_tick: int
+    age_seconds: int
+    interval_seconds: int
+    pending: bool
+    error: str
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,6 +59,19 @@ class RunStatus:
     owner: str
     priority: Priority
     queue_position: int
+    archived_tick: int = -1
+    archives: tuple[ArchiveStatus, ...] = ()
+    restored_from: str = ""
+
+    @property
+    def unverified_tick_count(self) -> int:
+        """The number of committed ticks after verified_tick."""
+        return self.committed_tick - self.verified_tick
+
+    def format_state(self) -> str:
+        tick_count = self.unverified_tick_count
+        lag = f" ({tick_count} {'tick' if tick_count == 1 else 'ticks'} UNVERIFIED)" if tick_count > 0 else ""
+        return f"{self.state} {self.reason}".strip() + f", verified_tick={self.verified_tick}{lag}"
 
     def check_no_suspect_ticks(self) -> None:
         """Raises RunFailedError if committed ticks may be wrong, which is also possible in a COMPLETED run."""
@@ -55,7 +80,12 @@ class RunStatus:
 
     @classmethod
     def from_json(cls, status: dict[str, Any]) -> "RunStatus":
-        return cls(**{field.name: status[field.name] for field in dataclasses.fields(cls)})
+        archives = tuple(ArchiveStatus(**_select_fields(ArchiveStatus, entry)) for entry in status.get("archives", []))
+        return cls(**(_select_fields(cls, status) | {"archives": archives}))
+
+
+def _select_fields(status_class: type[RunStatus | ArchiveStatus], status: dict[str, Any]) -> dict[str, Any]:
+    return {field.name: status[field.name] for field in dataclasses.fields(status_class) if field.name in status}
 
 
 class Run:
@@ -102,12 +132,12 @@ class Run:
                 except ClusterUnavailableError:
                     description = "no coordinator answers"
                 else:
-                    description = f"{status.state} {status.reason}".strip()
+                    description = status.format_state()
                     progress_bar.total = status.final_tick
                     progress_bar.update(max(0, status.committed_tick) - progress_bar.n)
                     if status.state in ("FAILED", "CANCELLED"):
                         raise RunFailedError(f"Run {self.run_id} ended at tick {status.committed_tick}: {description}")
-                    if status.state == "COMPLETED":
+                    if status.state == "COMPLETED" and not any(archive.pending for archive in status.archives):
                         status.check_no_suspect_ticks()
                         progress_bar.set_postfix_str(description)
                         return self
@@ -153,6 +183,15 @@ class Run:
 
     def delete_run(self) -> None:
         self._session.send_request("DELETE", self._path, parameters=self._submission)
+
+    def write_archive(self, url: PathArgument, *, interval_seconds: int | None = None) -> RunStatus:
+        """Brings the run's archive at url, a directory or s3://BUCKET/PREFIX, up to date.
+
+        With interval_seconds, the cluster also updates it at that interval, and at the run's end.
+        """
+        interval_options = [] if interval_seconds is None else [f"--interval={interval_seconds}"]
+        self._run_command("archive", f"--to={resolve_url(url)}", *interval_options)
+        return self.get_status()
 
     def read_ticks(self) -> pd.DataFrame:
         """Returns the committed ticks, with the columns of ticks.csv. Raises RunFailedError if some may be wrong."""

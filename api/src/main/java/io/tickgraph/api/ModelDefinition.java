@@ -84,6 +84,15 @@ public record ModelDefinition(
         }
     }
 
+    /**
+     * Returns whether an engine reports the group of each vertex in each counter table, after {@link
+     * VertexProgram#initialize} and {@link VertexProgram#adaptToFork}, so that the group has rows while its counters are 0.
+     * A vertex for which a group function throws a {@link RuntimeException} has no group.
+     */
+    public boolean registersGroups() {
+        return scenarioVersion > ScenarioHistory.FOURTH_VERSION && !counterTables.isEmpty();
+    }
+
     /** A vertex that {@code parameter} names; {@code description} is its id for an error message. */
     public record RequiredVertex(long id, String description, Parameter parameter) {}
 

@@ -46,6 +46,12 @@ public interface Parameter {
         throw new UnsupportedOperationException(getClass().getName() + " does not implement asTable");
     }
 
+    /**
+     * Refuses a {@code tick} in this node's value that is after the run and could be a date near it, such as 20200316 or a
+     * spreadsheet's serial number. {@link TickCalendar#parseTickIn} calls it.
+     */
+    default void checkTickNumber(long tick) {}
+
     /** Returns an exception whose message has this node's file, line and key path, followed by {@code cause}. */
     InvalidInputException createError(String cause);
 

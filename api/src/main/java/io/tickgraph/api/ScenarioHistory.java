@@ -19,7 +19,10 @@ public record ScenarioHistory(int version, List<Ancestor> ancestors) {
     /** The version of the runs that the builds between releases 0.2.0 and 0.3.0 stored, up to commit 6347b605. */
     public static final int THIRD_VERSION = 3;
 
-    public static final int CURRENT_VERSION = 4;
+    /** The version of the runs that release 0.3.0 stored. */
+    public static final int FOURTH_VERSION = 4;
+
+    public static final int CURRENT_VERSION = 5;
     public static final ScenarioHistory NEW_RUN = new ScenarioHistory(CURRENT_VERSION, List.of());
 
     /**

@@ -57,7 +57,9 @@ public record TickCalendar(LocalDate startDate, int ticksPerDay) {
     public static int parseTickIn(
             Parameter parameter, @Nullable TickCalendar calendar, boolean isLast, int min, int max) {
         if (parameter.getKind() != Parameter.Kind.STRING || isNumber(parameter.asString())) {
-            return parameter.asIntIn(min, max);
+            int tick = parameter.asIntIn(min, max);
+            parameter.checkTickNumber(tick);
+            return tick;
         }
         String text = parameter.asString();
         long tick = isLast

@@ -37,8 +37,8 @@ public final class Main {
 
     public static void main(String[] arguments) {
         Thread.setDefaultUncaughtExceptionHandler(new OutOfMemoryHandler());
-        if (arguments.length > 0 && arguments[0].equals(ServeTablesCommand.NAME)) {
-            ClientPreloader.startLoading();
+        if (arguments.length > 0) {
+            ClientPreloader.startLoading(arguments[0]);
         }
         for (String text : Stream.concat(Stream.of(System.getProperty("user.dir")), Stream.of(arguments))
                 .toList()) {

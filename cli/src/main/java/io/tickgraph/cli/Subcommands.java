@@ -5,6 +5,7 @@ import io.tickgraph.cli.cluster.ClusterCommand;
 import io.tickgraph.cli.cluster.CoordinatorCommand;
 import io.tickgraph.cli.cluster.WorkerCommand;
 import io.tickgraph.cli.demo.DemoCommand;
+import io.tickgraph.cli.run.ArchiveCommand;
 import io.tickgraph.cli.run.AuditLogCommand;
 import io.tickgraph.cli.run.ControlCommands;
 import io.tickgraph.cli.run.DrainCommand;
@@ -12,6 +13,7 @@ import io.tickgraph.cli.run.EstimateCommand;
 import io.tickgraph.cli.run.ExportCommand;
 import io.tickgraph.cli.run.ForkCommand;
 import io.tickgraph.cli.run.ReferenceCommand;
+import io.tickgraph.cli.run.RestoreCommand;
 import io.tickgraph.cli.run.ResultsCommand;
 import io.tickgraph.cli.run.RunCommand;
 import io.tickgraph.cli.run.StatusCommand;
@@ -42,6 +44,9 @@ final class Subcommands {
                 ControlCommands.Delete.class,
                 ResultsCommand.class,
                 ExportCommand.class,
+                // Archives
+                ArchiveCommand.class,
+                RestoreCommand.class,
                 // Verification
                 ReferenceCommand.class,
                 VerifyCommand.class,

@@ -27,7 +27,7 @@ public interface ShardExecutor extends AutoCloseable {
     /**
      * Makes the following ticks and setup rounds rely on no promise of the model: blocks have one row, no update is deferred
      * or early, and {@link DryRuns} precede the calls of its functions. A model that keeps its promises has the same results. Ignored in
-     * a run without {@link NetEffects}.
+     * a run up to scenario version 3, which was accepted without these checks.
      */
     void setCrossChecking(boolean isEnabled);
 

@@ -50,8 +50,9 @@ final class GraphReplacement {
     /** The monitor excludes the threads of this process, which the file lock does not. */
     private static synchronized void tryComplete(Path directory) {
         if (isPending(directory)) {
-            try (var lockFile = FileChannel.open(directory.resolve(GraphWriter.LOCK_FILE_NAME), CREATE, WRITE)) {
-                if (lockFile.tryLock() == null) {
+            Path lockPath = directory.resolve(GraphWriter.LOCK_FILE_NAME);
+            try (var lockFile = FileChannel.open(lockPath, CREATE, WRITE)) {
+                if (!FileLocks.tryLock(lockFile, lockPath)) {
                     LockSupport.parkNanos(LOCK_POLL_INTERVAL.toNanos());
                 } else {
                     completeRenames(directory);

@@ -7,6 +7,7 @@ import io.tickgraph.api.InvalidInputException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
  * An immutable view of one shard file, whose memory must stay allocated while the view is in use. Thread-safe;
@@ -68,7 +69,7 @@ public final class GraphShard {
     private final long firstContiguousId;
 
     final Column groupSourceIds;
-    private final Column outgoingTargetIds;
+    final Column outgoingTargetIds;
     private final Column outgoingEntryIndexes;
     private final Column outgoingGroupOffsets;
     private final Column[] vertexAttributes;
@@ -183,7 +184,7 @@ public final class GraphShard {
 
     /** Prefetches the ids of {@code vertices[start..end)}. */
     public void touchVertexIds(int[] vertices, int start, int end) {
-        vertexIdOffsets.touchValues(vertices, start, end - start);
+        vertexIdOffsets.touchValues(vertices, start, end - start, 0);
     }
 
     /** Stores the ids of {@code vertices[0..count)} in {@code output}, from {@code outputStart}. */
@@ -358,6 +359,39 @@ public final class GraphShard {
     /** Returns the offset of an outgoing cut edge within its group at the receiver. */
     public int getOutgoingGroupOffset(int edge) {
         return (int) outgoingGroupOffsets.getLong(getOutgoingIndex(edge));
+    }
+
+    /** Prefetches {@link #getOutgoingEntryIndex} and {@link #getOutgoingGroupOffset} of {@code edges[0..count)}. */
+    public void touchOutgoingAddresses(int[] edges, int count) {
+        outgoingEntryIndexes.touchValues(edges, 0, count, getOutgoingIndex(0));
+        outgoingGroupOffsets.touchValues(edges, 0, count, getOutgoingIndex(0));
+    }
+
+    /** Stores the boundary entries of {@code count} outgoing cut {@code edges}, whose sources are {@code vertices} from {@code first}. */
+    public void gatherBoundaryEntries(int[] vertices, int first, int[] edges, int count, long[] output) {
+        Prefetcher prefetcher = Prefetcher.getCurrent();
+        touchOutgoingAddresses(edges, count);
+        locateRecords(vertices, first, count, output);
+        prefetcher.touchShortRanges(output, count, RECORD_PAIR_BYTES);
+        for (int index = 0; index < count; index++) {
+            output[index] = rows.getAddress(getBoundaryOffset(vertices[first + index])
+                    + (long) getOutgoingEntryIndex(edges[index]) * BOUNDARY_ENTRY_BYTES);
+        }
+        prefetcher.touchWords(output, count);
+        for (int index = 0; index < count; index++) {
+            output[index] = UnsafeApi.getInt(output[index]);
+        }
+    }
+
+    /** Adds the first local edge of each of {@code count} {@code vertices} from {@code first} to {@code output}. */
+    public void addLocalEdgeStarts(int[] vertices, int first, int count, int[] output) {
+        Prefetcher prefetcher = Prefetcher.getCurrent();
+        long[] addresses = prefetcher.reserveLines(count);
+        locateRecords(vertices, first, count, addresses);
+        prefetcher.touchWords(addresses, count);
+        for (int index = 0; index < count; index++) {
+            output[index] += UnsafeApi.getInt(addresses[index]);
+        }
     }
 
     /** Returns the first group whose source is in {@code sourceShard}. */

@@ -131,8 +131,9 @@ public final class GraphWriter {
     private static GraphManifest replaceGraph(Path directory, Stager stager) throws IOException {
         checkOutputDirectory(directory);
         Files.createDirectories(directory);
-        try (FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE)) {
-            checkInput(lockFile.tryLock() != null, "Another process is writing a graph to %s", directory);
+        Path lockPath = directory.resolve(LOCK_FILE_NAME);
+        try (FileChannel lockFile = FileChannel.open(lockPath, CREATE, WRITE)) {
+            checkInput(FileLocks.tryLock(lockFile, lockPath), "Another process is writing a graph to %s", directory);
             GraphReplacement.completeRenames(directory);
             deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
             try {

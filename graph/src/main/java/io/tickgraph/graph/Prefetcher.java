@@ -8,7 +8,12 @@ import org.agrona.UnsafeApi;
  * misses overlap. All addresses must be readable native memory.
  */
 public final class Prefetcher {
-    private static final int LINE_BYTES = 64;
+    private static final int LINE_SHIFT = 6;
+    private static final int LINE_BYTES = 1 << LINE_SHIFT;
+    private static final int UNROLLED_LINE_COUNT = 4;
+
+    /** The hardware prefetcher continues a longer range. */
+    private static final int MAX_RANGE_LINE_COUNT = 32;
 
     private static final ThreadLocal<Prefetcher> CURRENT = ThreadLocal.withInitial(Prefetcher::new);
 
@@ -99,6 +104,33 @@ public final class Prefetcher {
             wordCount += 1 + (int) reachesThirdLine;
         }
         touchWords(output, wordCount);
+    }
+
+    /**
+     * Loads {@code count} ranges of packed values in {@code section}, up to {@link #MAX_RANGE_LINE_COUNT} lines of each. A range has
+     * {@code lengths} values of {@code bitWidth} from the bit {@code bitOffsets}, and then {@code surplusBytes}.
+     */
+    void touchRanges(Section section, long[] bitOffsets, int[] lengths, int bitWidth, int surplusBytes, int count) {
+        long[] output = reserveLines(count * MAX_RANGE_LINE_COUNT);
+        int lineCount = 0;
+        for (int range = 0; range < count; range++) {
+            long endBit = bitOffsets[range] + Integer.toUnsignedLong(lengths[range]) * bitWidth;
+            // A section need not start at a line, and a whole line is readable if one of its bytes is.
+            long address = section.getAddress(Math.min(section.maxOffset(), bitOffsets[range] >>> 3)) & -LINE_BYTES;
+            long last = section.address() + Math.min(section.maxOffset(), (endBit >>> 3) + surplusBytes);
+            long maxLineCount = MAX_RANGE_LINE_COUNT & -Integer.signum(lengths[range]);
+            int end = lineCount + (int) Math.min(maxLineCount, ((last - address) >>> LINE_SHIFT) + 1);
+            // The surplus addresses make the trip count predictable, and the next range overwrites them.
+            do {
+                for (int step = 0; step < UNROLLED_LINE_COUNT; step++) {
+                    output[lineCount + step] = address + (long) step * LINE_BYTES;
+                }
+                address += UNROLLED_LINE_COUNT * LINE_BYTES;
+                lineCount += UNROLLED_LINE_COUNT;
+            } while (Integer.compareUnsigned(lineCount, end) < 0);
+            lineCount = end;
+        }
+        touchWords(output, lineCount);
     }
 
     /** Returns a scratch array of at least {@code count} elements, which is valid until the next call. */

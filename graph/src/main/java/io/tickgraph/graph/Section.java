@@ -67,6 +67,30 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return sum;
     }
 
+    /** Replaces each element of {@code output} that is 0 with the 24-bit index at its element of {@code addresses}. */
+    static void readTargets(long[] addresses, int count, int[] output) {
+        Prefetcher.getCurrent().touchWords(addresses, count);
+        for (int position = 0; position < count; position++) {
+            int target = UnsafeApi.getInt(addresses[position]) & (GraphShard.MAX_VERTEX_COUNT - 1);
+            output[position] |= target & ~(output[position] >> (Integer.SIZE - 1));
+        }
+    }
+
+    /** Adds to each element of {@code output} the 24-bit index at its element of {@code offsets}. */
+    void addTargets(long[] offsets, int count, long[] output) {
+        long signs = 0;
+        for (int position = 0; position < count; position++) {
+            signs |= offsets[position] | (maxOffset - offsets[position]);
+        }
+        if (signs < 0) {
+            throw new IndexOutOfBoundsException("An offset is outside 0.." + maxOffset);
+        }
+        long start = address;
+        for (int position = 0; position < count; position++) {
+            output[position] += UnsafeApi.getInt(start + offsets[position]) & (GraphShard.MAX_VERTEX_COUNT - 1);
+        }
+    }
+
     private static long getIndexedValue(long indexAddress, long valuesAddress, long indexMask) {
         return UnsafeApi.getLong(valuesAddress + (UnsafeApi.getLong(indexAddress) & indexMask) * Long.BYTES);
     }

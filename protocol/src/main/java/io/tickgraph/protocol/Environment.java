@@ -19,6 +19,11 @@ public interface Environment extends TaskSubmitter {
     /** Blocks the calling task, to pace its writes. Never called on the event loop. */
     default void pauseTask(long durationNanos) {}
 
+    /** Returns the part of this virtual machine's recent demand for CPU time that its host has withheld. */
+    default double measureStolenFraction() {
+        return 0;
+    }
+
     /** Returns wall-clock time, which may jump. For display only. */
     long getEpochMillis();
 
@@ -69,6 +74,8 @@ public interface Environment extends TaskSubmitter {
 
         /** Work that nothing waits for, at a priority so low that it mostly runs between ticks. */
         BACKGROUND,
+        /** Checks of memory that a later commit waits for. At the priority of {@link #BACKGROUND}, whose threads may all be paced. */
+        MEMORY_CHECK,
         /** Log appends and their fsync. */
         LOG,
         /** Other blocking disk work: checkpoints, blobs, log reads. */

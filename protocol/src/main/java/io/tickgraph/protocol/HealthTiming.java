@@ -20,17 +20,17 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param backoffNanos the unit of the time for which an impairment lasts
  */
 public record HealthTiming(
-        long pollIntervalNanos,
-        long statusIntervalNanos,
-        long minSuspicionNanos,
-        long minTimeoutNanos,
-        long loadingTimeoutNanos,
-        long maxResponseNanos,
+        @GrowsWithShardCount long pollIntervalNanos,
+        @GrowsWithShardCount long statusIntervalNanos,
+        @GrowsWithShardCount long minSuspicionNanos,
+        @GrowsWithShardCount long minTimeoutNanos,
+        @GrowsWithShardCount long loadingTimeoutNanos,
+        @GrowsWithShardCount long maxResponseNanos,
         long halfLifeNanos,
         long connectGraceNanos,
-        long peerReportAgeNanos,
+        @GrowsWithShardCount long peerReportAgeNanos,
         long maxLogBacklogNanos,
-        long memoryGraceNanos,
+        @GrowsWithShardCount long memoryGraceNanos,
         long backoffNanos) {
     static final HealthTiming DEFAULTS = new HealthTiming(
             /* pollIntervalNanos= */ 30 * MILLISECOND_NANOS,

@@ -18,12 +18,12 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param successionTimeoutNanos until a migration is abandoned, in addition to ten times its copy
  */
 public record PlacementTiming(
-        long planIntervalNanos,
-        long idlePlanIntervalNanos,
-        long maintenanceIntervalNanos,
-        long exhaustiveIntervalNanos,
+        @GrowsWithShardCount long planIntervalNanos,
+        @GrowsWithShardCount long idlePlanIntervalNanos,
+        @GrowsWithShardCount long maintenanceIntervalNanos,
+        @GrowsWithShardCount long exhaustiveIntervalNanos,
         long discoveryNanos,
-        long repairDelayNanos,
+        @GrowsWithShardCount long repairDelayNanos,
         long topologyRepairDelayNanos,
         long expiryNanos,
         long handoverDelayNanos,

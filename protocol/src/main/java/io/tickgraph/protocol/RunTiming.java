@@ -21,14 +21,14 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  */
 public record RunTiming(
         long stepIntervalNanos,
-        long resendIntervalNanos,
+        @GrowsWithShardCount long resendIntervalNanos,
         long jobResendIntervalNanos,
-        long commitIntervalNanos,
-        long proposalTimeoutNanos,
+        @GrowsWithShardCount long commitIntervalNanos,
+        @GrowsWithShardCount long proposalTimeoutNanos,
         long sealIntervalNanos,
         long auditIntervalNanos,
         long auditTimeoutNanos,
-        long stallDelayNanos,
+        @GrowsWithShardCount long stallDelayNanos,
         long recomputeDelayNanos,
         long cancellationTimeoutNanos,
         long retirementTimeoutNanos) {

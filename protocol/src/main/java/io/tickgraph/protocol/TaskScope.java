@@ -15,17 +15,23 @@ public final class TaskScope implements Environment {
     private final Environment parent;
     private final TaskSubmitter lanes;
     private final long runId;
+    private final ProtocolSettings settings;
     private final Set<GuardedCallback> guardedCallbacks = new HashSet<>();
     private volatile boolean isClosed;
     private int pendingCount;
     private @Nullable Runnable onDrained;
 
     public TaskScope(Environment parent) {
-        this(parent, parent, Message.NO_RUN_ID);
+        this(parent, parent.getSettings());
+    }
+
+    public TaskScope(Environment parent, ProtocolSettings settings) {
+        this(parent, settings, parent, Message.NO_RUN_ID);
     }
 
     /** With a {@code runId}, {@link #getQueuedBytes(String)} omits bulk data and the traffic of other runs. */
-    public TaskScope(Environment parent, TaskSubmitter lanes, long runId) {
+    public TaskScope(Environment parent, ProtocolSettings settings, TaskSubmitter lanes, long runId) {
+        this.settings = settings;
         this.runId = runId;
         this.lanes = lanes;
         this.parent = parent;
@@ -132,7 +138,7 @@ public final class TaskScope implements Environment {
 
     @Override
     public ProtocolSettings getSettings() {
-        return parent.getSettings();
+        return settings;
     }
 
     @Override

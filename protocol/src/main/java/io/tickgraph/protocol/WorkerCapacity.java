@@ -12,6 +12,7 @@ import java.util.List;
  *     of the only run's process beside other runs of the machine until that run is pre-empted
  * @param runs the runs of which this worker holds files or executors, or had files when it measured {@code freeDiskBytes}
  * @param hasDiskFault whether its disk fails for another cause than lack of space
+ * @param latenessNanos the recent mean delay of its timers
  */
 public record WorkerCapacity(
         int coreCount,
@@ -23,7 +24,8 @@ public record WorkerCapacity(
         long checkpointBytesPerSecond,
         long checkpointBytesWritten,
         List<RunUsage> runs,
-        boolean hasDiskFault) {
+        boolean hasDiskFault,
+        long latenessNanos) {
     public WorkerCapacity(
             int coreCount,
             long machineMemoryBytes,
@@ -44,7 +46,8 @@ public record WorkerCapacity(
                 checkpointBytesPerSecond,
                 checkpointBytesWritten,
                 runs,
-                false);
+                false,
+                0);
     }
 
     /**

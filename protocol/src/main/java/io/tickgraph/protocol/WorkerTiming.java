@@ -20,16 +20,16 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param blockedTaskTimeoutNanos without a finished task, before other threads and executors verify the last ticks
  */
 public record WorkerTiming(
-        long verificationIntervalNanos,
+        @GrowsWithShardCount long verificationIntervalNanos,
         long maxDeferralNanos,
         long logSyncIntervalNanos,
         long segmentAgeNanos,
-        long resendIntervalNanos,
+        @GrowsWithShardCount long resendIntervalNanos,
         long lateFrameNanos,
         long failureBackoffNanos,
         long replaySliceNanos,
         long maxBackgroundReplayNanos,
-        long checkpointReplayNanos,
+        @GrowsWithShardCount long checkpointReplayNanos,
         long warmStartDelayNanos,
         long blockedTaskTimeoutNanos) {
     static final WorkerTiming DEFAULTS = new WorkerTiming(

@@ -2,6 +2,7 @@ package io.tickgraph.simulation;
 
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
@@ -24,7 +25,7 @@ import java.util.WeakHashMap;
 final class DurabilityOracle {
     private final World world;
     private final Map<Key, Set<String>> machinesByPosition = new HashMap<>();
-    private final Map<Long, Long> runKeysById = new HashMap<>();
+    private final Map<RunEpoch, RunDescription> descriptionsByEpoch = new HashMap<>();
     private final Map<Inode, Parsed> parsedFiles = new WeakHashMap<>();
 
     private final Map<Inode, Verified> verifiedCheckpoints = new WeakHashMap<>();
@@ -32,6 +33,10 @@ final class DurabilityOracle {
     private record Key(long runId, int shard, LogPosition position) {}
 
     private record Parsed(int syncedBytes, Map<Integer, Map<LogPosition, List<LogPosition>>> successors) {}
+
+    /** The files of one generation of a run on one host. */
+    private record DurableFiles(
+            long runKey, String checkpointPrefix, Map<String, Inode> inodes, List<Parsed> segments) {}
 
     private record Verified(int syncedBytes, LogPosition position) {}
 
@@ -48,18 +53,20 @@ final class DurabilityOracle {
 
     /** A worker reports on a run only after it has received a {@code descriptor}. */
     void recordDescriptor(Order.Descriptor descriptor) {
-        runKeysById.computeIfAbsent(
-                descriptor.run().runId(),
-                _ -> RunDescription.create(descriptor, SimulatedCluster.CLUSTER_ID)
-                        .runKey());
+        descriptionsByEpoch.computeIfAbsent(
+                descriptor.run(), _ -> RunDescription.create(descriptor, SimulatedCluster.CLUSTER_ID));
     }
 
     /** Checks that each position that a worker calls durable can be rebuilt from its synced files alone. */
     void checkStatus(Host host, Report.Status status) {
         long runId = status.sender().run().runId();
+        if (status.replicas().isEmpty()) {
+            return;
+        }
+        DurableFiles files = listDurableFiles(host, status.sender().run());
         for (Report.ReplicaStatus replica : status.replicas()) {
             LogPosition claimed = replica.durable();
-            Set<LogPosition> reachable = findReachablePositions(host, runId, replica.shard());
+            Set<LogPosition> reachable = findReachablePositions(host, files, replica.shard());
             // A checkpoint that is being installed may already supersede the claim.
             boolean isSuperseded = reachable.iterator().next().tick() > claimed.tick();
             world.checkInvariant(
@@ -75,20 +82,28 @@ final class DurabilityOracle {
         }
     }
 
+    private DurableFiles listDurableFiles(Host host, RunEpoch epoch) {
+        RunDescription run = Objects.requireNonNull(descriptionsByEpoch.get(epoch));
+        String directory = RunFiles.getDirectory(run.getId());
+        Map<String, Inode> inodes = host.disk.getDurableFiles(directory);
+        String pathPrefix = directory + "/" + RunFiles.getNamePrefix(run.getFirstValidGeneration());
+        String segmentPrefix = pathPrefix + RunFiles.SEGMENT_PREFIX;
+        List<Parsed> segments = inodes.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(segmentPrefix))
+                .map(file -> parseSegment(host, file.getValue(), run.runKey()))
+                .toList();
+        return new DurableFiles(run.runKey(), pathPrefix + RunFiles.CHECKPOINT_PREFIX, inodes, segments);
+    }
+
     /** Returns the checkpoint's position, followed by those that the log leads to from there. */
-    private Set<LogPosition> findReachablePositions(Host host, long runId, int shard) {
-        long runKey = Objects.requireNonNull(runKeysById.get(runId));
-        Map<String, Inode> files = host.disk.getDurableFiles(RunFiles.getDirectory(runId));
-        String checkpointPath = RunFiles.getCheckpointPath(runId, shard);
-        var positions = new ArrayList<>(List.of(LogPosition.INITIAL));
-        var segments = new ArrayList<Map<LogPosition, List<LogPosition>>>();
-        files.forEach((path, inode) -> {
-            if (path.equals(checkpointPath)) {
-                positions.set(0, verifyCheckpoint(host, inode, runKey, shard));
-            } else if (path.contains(RunFiles.SEGMENT_PREFIX)) {
-                segments.add(parseSegment(host, inode, runKey).successors().getOrDefault(shard, Map.of()));
-            }
-        });
+    private Set<LogPosition> findReachablePositions(Host host, DurableFiles files, int shard) {
+        Inode checkpoint = files.inodes().get(files.checkpointPrefix() + shard);
+        var positions = new ArrayList<LogPosition>();
+        positions.add(
+                checkpoint == null ? LogPosition.INITIAL : verifyCheckpoint(host, checkpoint, files.runKey(), shard));
+        List<Map<LogPosition, List<LogPosition>>> segments = files.segments().stream()
+                .map(segment -> segment.successors().getOrDefault(shard, Map.of()))
+                .toList();
         var reachable = new LinkedHashSet<>(positions);
         for (int index = 0; index < positions.size(); index++) {
             for (Map<LogPosition, List<LogPosition>> successors : segments) {
@@ -110,7 +125,7 @@ final class DurabilityOracle {
             return verified.position();
         }
         LogPosition position = LogPosition.INITIAL;
-        try (var checkpoint = new StoredCheckpoint(openSynced(host, inode), null)) {
+        try (var checkpoint = new StoredCheckpoint(openSynced(host, inode))) {
             position = checkpoint.verifyBlocks(runKey, shard);
         } catch (IOException exception) {
             world.recordPath("observed: unreadable checkpoint file", exception);

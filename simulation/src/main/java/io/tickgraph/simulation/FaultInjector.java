@@ -256,8 +256,8 @@ final class FaultInjector {
 
     /** Only {@code verify = "all"} promises to catch this before its commit, and a recurring fault fails the run. */
     private void miscalculateTick() {
-        if (cluster.workload.spec.verifiesAll()
-                && !cluster.workload.spec.replaysAll()
+        if (cluster.workload.spec.getPolicy().requiresTwoMachines()
+                && !cluster.workload.spec.getPolicy().checksDeterminism()
                 && !cluster.checker.hasMiscalculation) {
             cluster.checker.hasMiscalculation = true;
             cluster.engine.miscalculatingShard = world.random.nextInt(cluster.workload.spec.getShardCount());

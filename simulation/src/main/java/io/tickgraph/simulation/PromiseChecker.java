@@ -1,6 +1,6 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
@@ -15,6 +15,7 @@ import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.SnapshotBlob;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,11 +39,15 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     /** A recomputation is executed once and compared afterwards, so a miscalculation may reach its ticks. */
     boolean hasMiscalculation;
 
-    /** Whether a miscalculation has failed a user's run that replays all ticks, or was committed without a standby. */
+    /** Whether a miscalculation has failed a user's run that replays all ticks, or was committed before its second execution. */
     boolean hasFailedOnDifference;
 
     private final Set<Long> wrongRecomputationIds = new HashSet<>();
     private final Set<List<BlobRef>> wrongSnapshots = new HashSet<>();
+
+    /** By run, the first tick that was committed with a miscalculation, before its second execution. */
+    private final Map<Long, Integer> wrongTicksByRun = new HashMap<>();
+
     private final World world;
     private final Workload workload;
     private final DurabilityOracle durability;
@@ -88,10 +93,12 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             if (run.ownership().epoch() > Math.max(1, previous.ownership().epoch())) {
                 world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
             }
+            checkVerifiedTick(previous, run);
             checkStoredSegments(previous, run);
             checkSnapshots(run);
-            run.archive().snapshots().stream()
-                    .filter(snapshot -> !previous.archive().snapshots().contains(snapshot))
+            run.artifacts().snapshots().stream()
+                    .filter(snapshot -> !previous.artifacts().snapshots().contains(snapshot))
+                    .map(world::loadSnapshot)
                     .forEach(snapshot -> checkNewSnapshot(run, snapshot));
             if (command instanceof Command.UpdateRun update && update.runId() == run.id()) {
                 checkUpdate(previous, update, run);
@@ -99,28 +106,34 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         }
     }
 
+    /** Returns whether no run still trusts a wrong tick that it has committed. */
+    boolean hasMarkedWrongTicks(ClusterState state) {
+        return state.runs().stream()
+                .allMatch(run -> run.getLastTrustedTick() < wrongTicksByRun.getOrDefault(run.id(), Integer.MAX_VALUE));
+    }
+
     private void checkSnapshots(RunRecord run) {
-        for (Archive.Snapshot snapshot : run.archive().snapshots()) {
+        for (Artifacts.Snapshot snapshot : run.artifacts().snapshots()) {
             if (wrongRecomputationIds.contains(run.id())
                     && snapshot.getTick() == run.getSpec().finalTick()) {
-                wrongSnapshots.add(snapshot.shards());
+                wrongSnapshots.add(world.listShards(snapshot));
             } else {
                 world.checkInvariant(
-                        !wrongSnapshots.contains(snapshot.shards()),
+                        wrongSnapshots.isEmpty() || !wrongSnapshots.contains(world.listShards(snapshot)),
                         () -> "P1: the snapshot of a wrong recomputation was accepted");
             }
         }
     }
 
     /** Checks that {@code snapshot} is a consistent cut: all blobs have the reference's state after one committed tick. */
-    private void checkNewSnapshot(RunRecord run, Archive.Snapshot snapshot) {
+    private void checkNewSnapshot(RunRecord run, Artifacts.Snapshot snapshot) {
         int tick = snapshot.getTick();
         world.checkInvariant(
                 tick <= run.getCommittedTick(),
                 () -> "Snapshots: tick " + tick + " was registered at committedTick=" + run.getCommittedTick());
         long digest = 0;
-        for (int shard = 0; shard < snapshot.shards().size(); shard++) {
-            CheckpointFile.Header header = readHeader(snapshot.shards().get(shard), shard);
+        for (int shard = 0; shard < snapshot.residentShards().size(); shard++) {
+            CheckpointFile.Header header = readHeader(snapshot.residentShards().get(shard), shard);
             world.checkInvariant(
                     header.position().equals(snapshot.frontier().getPosition(shard)),
                     () -> "Snapshots: that of tick " + tick + " has shard " + header.shard() + " at "
@@ -130,7 +143,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         world.checkInvariant(
                 digest == workload.expectedDigests.get(tick) || wrongRecomputationIds.contains(run.id()),
                 () -> "Snapshots: that of tick " + tick + " differs from the reference");
-        if (snapshot.isAutomatic(run.getSpec())) {
+        if (snapshot.manifest().isPresent()) {
+            world.recordPath("observed: snapshot manifest", run.id() + " " + tick);
+        } else if (snapshot.isAutomatic(run.getSpec())) {
             world.recordPath("observed: automatic snapshot", run.id() + " " + tick);
         }
     }
@@ -138,7 +153,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     private CheckpointFile.Header readHeader(BlobRef blob, int shard) {
         byte[] content = Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(blob)));
         try {
-            return CheckpointFile.openReader(new ByteArrayInputStream(content), CheckpointFile.SNAPSHOT_RUN_KEY, shard)
+            return SnapshotBlob.openReader(new ByteArrayInputStream(content), shard)
                     .header();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -150,7 +165,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         return hasMiscalculation
                 && engine.miscalculatingShard < 0
                 && !run.isInternal()
-                && run.getSpec().replaysAll()
+                && run.getSpec().getPolicy().checksDeterminism()
                 && run.lifecycle().failure().contains("the model is not deterministic");
     }
 
@@ -189,11 +204,11 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                     run.lifecycle().getState() != RunState.PAUSED, () -> "P5: a paused run committed a tick");
             checkTicks(run, previous.getCommittedTick() + 1);
             checkVerificationEvents(run);
-            checkVerifiedTick(previous, run);
             run.progress()
                     .frontier()
-                    .filter(_ ->
-                            run.getSpec().executesTwice() || (run.getSpec().prefersStandbys() && !isExecutedOnce(run)))
+                    .filter(_ -> run.getSpec().getPolicy().verifiesBeforeCommit()
+                            || (run.getSpec().getPolicy().allowsDeferral()
+                                    && run.progress().deferredTickCount() == 0))
                     .ifPresent(frontier -> checkSecondExecution(previous.getCommittedTick(), frontier));
             run.progress()
                     .frontier()
@@ -201,33 +216,45 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         }
     }
 
-    /** Returns whether the run's latest verification event announces commits without a second execution. */
-    private static boolean isExecutedOnce(RunRecord run) {
-        return listVerificationEvents(run).size() % 2 == 1;
-    }
-
-    private static List<RunEvent> listVerificationEvents(RunRecord run) {
-        return run.activity().events().stream()
+    /** The events alternate between the start and the end of a deferral, and the last one describes the new commit. */
+    private void checkVerificationEvents(RunRecord run) {
+        List<RunEvent> events = run.activity().events().stream()
                 .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
                 .toList();
-    }
-
-    private void checkVerificationEvents(RunRecord run) {
-        List<RunEvent> events = listVerificationEvents(run);
         for (int index = 0; index < events.size(); index++) {
             world.checkInvariant(
-                    events.get(index).detail().contains("after one execution") == (index % 2 == 0),
+                    events.get(index).detail().contains("before their second execution") == (index % 2 == 0),
                     () -> "The verification events do not alternate: " + events);
         }
+        int settledTick = run.progress().getSettledTick();
+        boolean isAnnounced = events.size() % 2 == 1 && events.getLast().fromTick() <= settledTick + 1;
+        world.checkInvariant(
+                isAnnounced == (settledTick < run.getCommittedTick()),
+                () -> "settledTick=" + settledTick + " and committedTick=" + run.getCommittedTick()
+                        + " contradict the events " + events);
     }
 
+    /** A committed tick is verified or deferred, a deferred one has no snapshot, and a completed run has none. */
     private void checkVerifiedTick(RunRecord previous, RunRecord run) {
+        int settledTick = run.progress().getSettledTick();
+        boolean hasDeferredTicks = settledTick < run.getCommittedTick();
         world.checkInvariant(
-                !run.getSpec().prefersStandbys()
-                        || previous.getVerifiedTick() < previous.getCommittedTick()
-                        || run.getVerifiedTick() == run.getLastTrustedTick()
-                        || isExecutedOnce(run),
-                () -> "No event explains verified_tick=" + run.getVerifiedTick());
+                previous.getVerifiedTick() < previous.progress().getSettledTick()
+                        || !run.getSpec().getPolicy().verifiesEveryTick()
+                        || run.getVerifiedTick() == Math.min(settledTick, run.getLastTrustedTick()),
+                () -> "Ticks after verified_tick=" + run.getVerifiedTick() + " will never be verified");
+        world.checkInvariant(
+                !hasDeferredTicks || run.lifecycle().phase() != RunState.COMPLETED,
+                () -> "The run completed with verified_tick=" + run.getVerifiedTick());
+        world.checkInvariant(
+                run.artifacts().snapshots().stream().allMatch(snapshot -> snapshot.getTick() <= settledTick),
+                () -> "A snapshot is later than verified_tick=" + run.getVerifiedTick());
+        world.checkInvariant(
+                run.getVerifiedTick() < wrongTicksByRun.getOrDefault(run.id(), Integer.MAX_VALUE),
+                () -> "P1: verified_tick=" + run.getVerifiedTick() + " covers a tick that differs from the reference");
+        if (hasDeferredTicks) {
+            world.recordPath("observed: deferred verification", run.id());
+        }
         for (int tick = previous.getVerifiedTick() + 1; tick <= run.getVerifiedTick(); tick++) {
             for (int shard = 0; shard < run.getSpec().getShardCount(); shard++) {
                 String position = "tick " + tick + " of shard " + shard;
@@ -275,16 +302,13 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                 wrongRecomputationIds.add(run.id());
                 return;
             }
-            if (hasMiscalculation
-                    && !isExpected
-                    && tick > run.getVerifiedTick()
-                    && isExecutedOnce(run)
-                    && tick >= listVerificationEvents(run).getLast().fromTick()) {
-                world.recordPath("observed: miscalculation committed without a standby", run.id());
+            if (hasMiscalculation && !isExpected && tick > run.progress().getSettledTick()) {
+                world.recordPath("observed: miscalculation committed before its second execution", run.id());
+                wrongTicksByRun.merge(run.id(), tick, Math::min);
                 hasFailedOnDifference = true;
-                return;
+            } else {
+                world.checkInvariant(isExpected, () -> "P1: tick " + tick + " differs from the reference");
             }
-            world.checkInvariant(isExpected, () -> "P1: tick " + tick + " differs from the reference");
             world.checkInvariant(
                     tick < firstTick || summary.signalsApplied() == signalsSent,
                     () -> "P2: tick " + tick + " applied other signals than were sent");

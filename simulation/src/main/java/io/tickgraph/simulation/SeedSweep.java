@@ -34,8 +34,11 @@ public record SeedSweep(Map<Long, Throwable> failures, Map<String, Long> seedCou
             case "standby" -> seed -> Simulation.runSeedWithStandbys(seed, false);
             case "miscalculation" -> seed -> Simulation.runSeedWithStandbys(seed, true);
             case "selection" -> seed -> Simulation.runSeedWithStandbys(seed, Workload.SELECTION_VARIANT);
+            case "deferred" -> Simulation::runSeedWithDeferredTicks;
+            case "wide" -> Simulation::runSeedOnWidePool;
             default ->
-                throw new IllegalArgumentException("mode=" + mode + " must be standby, miscalculation or selection");
+                throw new IllegalArgumentException(
+                        "mode=" + mode + " must be standby, miscalculation, selection, deferred or wide");
         };
     }
 

@@ -3,7 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.OutputCoverage;
@@ -85,7 +85,7 @@ final class SimulatedClient {
                     && (exportTick < 0
                             || state.runs()
                                     .getFirst()
-                                    .archive()
+                                    .artifacts()
                                     .findSnapshot(exportTick)
                                     .isPresent());
         }
@@ -95,7 +95,7 @@ final class SimulatedClient {
     /** Checks that the output parts of every run hold each row exactly once. */
     void checkOutputs() {
         for (RunRecord run : cluster.commitLog.getState().runs()) {
-            long[] hashes = hashOutputs(run.archive());
+            long[] hashes = hashOutputs(run.artifacts());
             world.checkInvariant(
                     Arrays.equals(hashes, workload.expectedOutputHashes),
                     () -> "Outputs: run " + run.id() + " has wrong rows in tick "
@@ -106,10 +106,10 @@ final class SimulatedClient {
         }
     }
 
-    /** Returns, by tick, the hash of the rows in the output parts of {@code archive}. */
-    long[] hashOutputs(Archive archive) {
+    /** Returns, by tick, the hash of the rows in the output parts of {@code artifacts}. */
+    long[] hashOutputs(Artifacts artifacts) {
         var hashes = new long[workload.expectedOutputHashes.length];
-        for (Archive.OutputPart part : archive.outputParts()) {
+        for (Artifacts.OutputPart part : artifacts.outputParts()) {
             ByteBuffer content = ByteBuffer.wrap(decompressPart(part));
             while (content.hasRemaining()) {
                 int tick = content.getInt(content.position() + Integer.BYTES);
@@ -123,7 +123,7 @@ final class SimulatedClient {
         return hashes;
     }
 
-    private byte[] decompressPart(Archive.OutputPart part) {
+    private byte[] decompressPart(Artifacts.OutputPart part) {
         byte[] stored = Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(part.blob())));
         try (var input = new GZIPInputStream(new ByteArrayInputStream(stored))) {
             return input.readAllBytes();
@@ -162,13 +162,13 @@ final class SimulatedClient {
             submitRun(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));
         } else if (exportTick >= 0
                 && run.getCommittedTick() >= exportTick
-                && run.archive()
+                && run.artifacts()
                         .findSnapshot(exportTick)
-                        .filter(snapshot -> !snapshot.hasMissingBlob(service.getBlobCatalog()::isMissing))
+                        .filter(snapshot -> !service.isSnapshotMissing(snapshot))
                         .isEmpty()) {
             service.proposeCommand(
                     Command.Recompute.createForSnapshot(run.id(), exportTick)
-                            .skipMissingSnapshots(run, service.getBlobCatalog()::isMissing),
+                            .skipMissingSnapshots(run, service::isSnapshotMissing),
                     _ -> {});
         }
     }

@@ -9,6 +9,7 @@ import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import java.util.ArrayList;
@@ -43,20 +44,27 @@ final class SimulatedCluster implements AutoCloseable {
     int minRelayWorkerCount;
 
     int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
+    long residentValueBytes = CoordinatorSettings.DEFAULT_RESIDENT_VALUE_BYTES;
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
+    private final Set<String> replayingWorkerNames = new TreeSet<>();
     private final Map<String, Host> hosts = new TreeMap<>();
+    private final UpgradedEngine upgradedEngine = new UpgradedEngine(new ShardedEngine());
     final TrackingEngine engine;
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;
         this.workload = workload;
         minRelayWorkerCount = world.drawChance(0.7) ? 3 : WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT;
-        engine = new TrackingEngine(new ShardedEngine(), world.nativeResources);
+        engine = new TrackingEngine(upgradedEngine, world.nativeResources);
         var durability = new DurabilityOracle(world);
         network = new SimulatedNetwork(world, hosts, (host, message) -> {
             if (message instanceof Report.Status status) {
                 durability.checkStatus(host, status);
+                if (status.replicas().stream().anyMatch(replica -> replica.reproducedTick() >= 0)
+                        && replayingWorkerNames.add(host.name)) {
+                    world.recordPath("observed: local replay", host.name);
+                }
                 lastExecutorErrorByWorker.put(host.name, status.executorError());
             } else if (message instanceof Order.Descriptor descriptor) {
                 durability.recordDescriptor(descriptor);
@@ -86,7 +94,12 @@ final class SimulatedCluster implements AutoCloseable {
                             engine,
                             commitLog.createView(process),
                             new CoordinatorSettings(
-                                    process.identity, listCoordinatorAddresses(), 0, residentRunCount)));
+                                    process.identity,
+                                    listCoordinatorAddresses(),
+                                    coordinators.size(),
+                                    0,
+                                    residentRunCount,
+                                    residentValueBytes)));
         }
     }
 
@@ -95,6 +108,25 @@ final class SimulatedCluster implements AutoCloseable {
         for (int machine = 0; machine < machineCount; machine++) {
             addWorker("machine-" + machine, AMPLE_MEMORY_BYTES);
         }
+    }
+
+    /** Like {@link #addMachines}, with compute tasks that are far shorter than the transit of a message. */
+    void addFastMachines(int machineCount, int rackCount) {
+        addMachines(machineCount);
+        for (int index = 0; index < machineCount; index++) {
+            workers.get(index).computeSlowness = 0.002;
+            workers.get(index).rack = "rack-" + index % rackCount;
+        }
+    }
+
+    /** Gives a queued run a larger pool than the size of its graph would. */
+    void admitOnAllWorkers(long runId) {
+        commitLog.applyDirectly(new Command.AdmitRun(
+                runId,
+                workers.stream()
+                        .filter(host -> host.process != null)
+                        .map(host -> host.name)
+                        .toList()));
     }
 
     /** Adds a worker, which is not started. */
@@ -118,6 +150,18 @@ final class SimulatedCluster implements AutoCloseable {
                                 checkpointBytesPerSecond,
                                 minRelayWorkerCount,
                                 true)));
+    }
+
+    /** Kills all processes, and installs a release with the next format version. Returns the hosts that were running. */
+    List<Host> installUpgrade() {
+        List<Host> runningHosts =
+                getHosts().stream().filter(host -> host.process != null).toList();
+        runningHosts.forEach(Host::kill);
+        upgradedEngine.upgradeCount++;
+        world.recordPath("fault: upgrade", upgradedEngine.upgradeCount);
+        commitLog.applyDirectly(
+                new Command.FromVersion(commitLog.getState().formatVersion() + 1, new Command.Batch(List.of())));
+        return runningHosts;
     }
 
     List<Host> getHosts() {

@@ -24,6 +24,9 @@ final class SimulatedNetwork {
     /** The batch bytes that all hosts have sent, with their sizes. */
     long sentBatchBytes;
 
+    /** The encoded sizes of all messages that hosts have sent, by their type. */
+    final Map<Class<?>, Long> sentBytesByType = new HashMap<>();
+
     private final World world;
     private final Map<String, Host> hosts;
     private final BiConsumer<Host, Message> observer;
@@ -59,6 +62,7 @@ final class SimulatedNetwork {
         observer.accept(sender, message);
         byte[] encoded = Messages.CODEC.encode(message);
         world.extendTrace(Arrays.hashCode(encoded));
+        sentBytesByType.merge(message.getClass(), (long) encoded.length, Long::sum);
         Host receiver = Objects.requireNonNull(hosts.get(address));
         if (isCut(sender.name, address) || world.drawChance(lossProbability)) {
             return;

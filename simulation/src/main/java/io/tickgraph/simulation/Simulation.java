@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -46,7 +47,7 @@ public final class Simulation {
 
     /**
      * Runs a seed with the default {@code verify} of built-in models. A miscalculation must fail no run, and may be committed
-     * only after an event has announced commits without a second execution.
+     * only as a deferred tick, which must then become suspect.
      */
     static Result runSeedWithStandbys(long seed, boolean hasMiscalculation) {
         return runSeed(seed, Workload::getDefaultModeVariant, hasMiscalculation);
@@ -56,13 +57,51 @@ public final class Simulation {
         return runSeed(seed, _ -> Workload.getDefaultModeVariant(variant), false);
     }
 
+    /** Runs light ticks on a pool of 16 machines, so that the primaries are concentrated on a part of it. */
+    static Result runSeedOnWidePool(long seed) {
+        return runSeed(
+                seed,
+                _ -> seed % 4 == 3
+                        ? Workload.getVariant(Workload.WIDE_VARIANT)
+                        : Workload.getDefaultModeVariant(Workload.WIDE_VARIANT),
+                cluster -> cluster.admitOnAllWorkers(1));
+    }
+
+    /** Adds two upgrades to the faults of a seed. The second often interrupts the recomputation after the first. */
+    static Result runSeedWithUpgrades(long seed) {
+        IntFunction<Workload> getWorkload =
+                seed % 2 == 0 ? Workload::getDefaultModeVariant : variant -> Workload.getVariant(variant, seed < 0);
+        return runSeed(seed, getWorkload, cluster -> {
+            Runnable upgrade = () -> cluster.installUpgrade().forEach(Host::start);
+            long delayNanos = cluster.world.drawNanos(500, 10_000);
+            cluster.world.queue.schedule(delayNanos, upgrade);
+            cluster.world.queue.schedule(delayNanos + cluster.world.drawNanos(3000, 20_000), upgrade);
+        });
+    }
+
+    /** Runs heavy shards in scarce memory, so that ticks are deferred. Half of the seeds also miscalculate a tick. */
+    static Result runSeedWithDeferredTicks(long seed) {
+        return runSeed(seed, _ -> Workload.getDefaultModeVariant(Workload.ALL_HEAVY_VARIANT), seed % 4 < 2);
+    }
+
     private static Result runSeed(long seed, IntFunction<Workload> getWorkload, boolean hasMiscalculation) {
+        return runSeed(seed, getWorkload, cluster -> {
+            if (hasMiscalculation) {
+                cluster.world.queue.schedule(cluster.world.drawNanos(100, 5000), () -> miscalculateTick(cluster));
+            }
+        });
+    }
+
+    private static Result runSeed(
+            long seed, IntFunction<Workload> getWorkload, Consumer<SimulatedCluster> scheduleFaults) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
         }
         Workload workload = getWorkload.apply(world.random.nextInt(Workload.VARIANT_COUNT));
         try (var cluster = new SimulatedCluster(world, workload)) {
+            cluster.residentValueBytes *=
+                    seed & 1; // With 0, every scenario and snapshot manifest leaves the commit log.
             addWorkers(cluster);
             IntSupplier optionalTick =
                     () -> world.drawChance(0.2) ? world.random.nextInt(workload.spec.finalTick() + 1) : -1;
@@ -80,10 +119,10 @@ public final class Simulation {
             }
             var faults = new FaultInjector(cluster, client);
             faults.start();
-            if (hasMiscalculation) {
-                world.queue.schedule(world.drawNanos(100, 5000), () -> miscalculateTick(cluster));
-            }
-            BooleanSupplier hasEnded = () -> client.isFinished() || cluster.checker.hasFailedOnDifference;
+            scheduleFaults.accept(cluster);
+            BooleanSupplier hasEnded = () -> client.isFinished()
+                    || (cluster.checker.hasFailedOnDifference
+                            && cluster.checker.hasMarkedWrongTicks(cluster.commitLog.getState()));
             world.queue.runUntil(hasEnded, world.drawNanos(5000, 40_000));
             faults.stop();
             world.checkInvariant(
@@ -107,10 +146,16 @@ public final class Simulation {
     private static void addWorkers(SimulatedCluster cluster) {
         World world = cluster.world;
         RunSpec spec = cluster.workload.spec;
-        int machineCount = world.random.nextInt(spec.verifiesAll() ? 2 : 1, 7);
+        if (spec.getShardCount() == Workload.WIDE_SHARD_COUNT) {
+            cluster.addFastMachines(Workload.WIDE_SHARD_COUNT / 2, world.random.nextInt(1, 4));
+            return;
+        }
+        int machineCount = world.random.nextInt(spec.getPolicy().requiresTwoMachines() ? 2 : 1, 7);
         long shardBytes = Arrays.stream(spec.memoryBytes()).max().orElseThrow();
         // With scarce memory the run fits only while every machine is up, and only one run fits at a time.
-        long memoryBytes = world.drawChance(0.2) && !spec.verifiesAll()
+        boolean defersTicks = spec.getPolicy().allowsDeferral() && spec.countHeavyShards() > 1;
+        long memoryBytes = (world.drawChance(0.2) || defersTicks)
+                        && !spec.getPolicy().requiresTwoMachines()
                 ? (Math.ceilDiv(spec.getShardCount(), machineCount) + drawSpareShardCount(world, spec)) * shardBytes
                 : SimulatedCluster.AMPLE_MEMORY_BYTES;
         int rackCount = world.random.nextInt(1, 5);
@@ -127,7 +172,7 @@ public final class Simulation {
 
     /** Leaves room for some standbys only. */
     private static int drawSpareShardCount(World world, RunSpec spec) {
-        return spec.prefersStandbys() ? world.random.nextInt(3) : 0;
+        return spec.getPolicy().allowsDeferral() ? world.random.nextInt(3) : 0;
     }
 
     static String describeRuns(ClusterState state) {

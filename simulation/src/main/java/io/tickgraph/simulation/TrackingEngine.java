@@ -91,6 +91,10 @@ final class TrackingEngine implements Engine {
     /** The tick whose first count grows each time that the program executes it for any shard, as with a static counter; or -1. */
     int staticStateTick = -1;
 
+    /** Whether the second execution of each tick of shard 0, and no other, has a wrong first count. */
+    boolean miscountsSecondExecutions;
+
+    private final Map<Integer, Integer> executionCountsByTick = new HashMap<>();
     private final Map<Integer, Integer> staticCountsByProgram = new HashMap<>();
 
     /** By shard and tick, the numbers of the programs that have executed it. */
@@ -308,6 +312,11 @@ final class TrackingEngine implements Engine {
                             tick.output());
                 }
                 if (isProgramDamaged.test(programNumber) || isMiscalculating.test(machine)) {
+                    return addToFirstCount(tick, 1);
+                }
+                if (miscountsSecondExecutions
+                        && shard == 0
+                        && executionCountsByTick.merge(lastTick.get(), 1, Integer::sum) == 2) {
                     return addToFirstCount(tick, 1);
                 }
                 if (omitsNextRows && tick.output().length > 0) {

@@ -3,12 +3,17 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.ProtocolSettings;
+import io.tickgraph.protocol.state.Artifacts;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.SnapshotManifest;
 import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -76,5 +81,23 @@ final class World {
         if (!isSatisfied) {
             throw new AssertionError(violation.get() + " at simulated second " + queue.getNanos() / 1e9);
         }
+    }
+
+    /** Returns {@code snapshot} with the content that its manifest was stored with. */
+    Artifacts.Snapshot loadSnapshot(Artifacts.Snapshot snapshot) {
+        return snapshot.getFiles()
+                .findRequiredManifest()
+                .map(blob -> snapshot.loadManifest(
+                        SnapshotManifest.decode(Objects.requireNonNull(blobContents.get(BlobFiles.getPath(blob))))))
+                .orElse(snapshot);
+    }
+
+    List<BlobRef> listShards(Artifacts.Snapshot snapshot) {
+        return loadSnapshot(snapshot).residentShards();
+    }
+
+    /** Returns the shards' blobs of each snapshot of {@code run}. */
+    List<List<BlobRef>> listSnapshotShards(RunRecord run) {
+        return run.artifacts().snapshots().stream().map(this::listShards).toList();
     }
 }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Activity;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.List;
@@ -29,8 +29,8 @@ class AutomaticSnapshotTest {
                 restartCoordinator(run);
             }
             run.finishRuns();
-            List<Integer> ticks = run.getRun(1).archive().snapshots().stream()
-                    .map(Archive.Snapshot::getTick)
+            List<Integer> ticks = run.getRun(1).artifacts().snapshots().stream()
+                    .map(Artifacts.Snapshot::getTick)
                     .sorted()
                     .toList();
             long takenCount = run.world.pathCounts.getOrDefault("observed: automatic snapshot", 0L);
@@ -48,16 +48,17 @@ class AutomaticSnapshotTest {
     void exportsAndForksFromTheNearestSnapshotOfACompletedRun() {
         try (ScriptedRun run = createSlowRun(1, 5, 5)) {
             run.finishRuns();
-            List<Archive.Snapshot> snapshots = run.getRun(1).listAutomaticSnapshots();
+            List<Artifacts.Snapshot> snapshots = run.getRun(1).listAutomaticSnapshots();
             int exportBaseTick = snapshots.get(2).getTick();
             run.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, exportBaseTick + 2));
             assertEquals(exportBaseTick, awaitRecomputation(run, 1).getCommittedTick());
             int forkBaseTick = snapshots.get(6).getTick();
             long forkId = run.forkRun(forkBaseTick + 2);
-            assertEquals(snapshots.subList(5, 7), run.getRun(forkId).archive().snapshots());
+            assertEquals(snapshots.subList(5, 7), run.getRun(forkId).artifacts().snapshots());
             assertEquals(forkBaseTick, awaitRecomputation(run, forkId).getCommittedTick());
             run.finishRuns();
-            assertTrue(run.getRun(1).archive().findSnapshot(exportBaseTick + 2).isPresent());
+            assertTrue(
+                    run.getRun(1).artifacts().findSnapshot(exportBaseTick + 2).isPresent());
         }
     }
 
@@ -82,7 +83,7 @@ class AutomaticSnapshotTest {
         try (var run = new ScriptedRun(seed, REQUESTING_VARIANT, 5)) {
             run.runUntil(
                     "the snapshot",
-                    () -> run.getRun(1).archive().findSnapshot(40).isPresent());
+                    () -> run.getRun(1).artifacts().findSnapshot(40).isPresent());
             assertTrue(
                     run.getRun(1).getCommittedTick() > 40,
                     "committedTick=" + run.getRun(1).getCommittedTick());

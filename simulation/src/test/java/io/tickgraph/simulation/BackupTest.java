@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.storage.BlobFiles;
 import java.util.List;
 import java.util.TreeMap;
@@ -40,11 +40,11 @@ class BackupTest {
             assertTrue(recoveryNanos < 40 * SECOND_NANOS, "recoveryNanos=" + recoveryNanos);
             run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
             run.finishRuns();
-            assertEquals(2, run.getRun(1).archive().listBackups().size());
+            assertEquals(2, run.getRun(1).artifacts().listBackups().size());
         }
     }
 
-    /** Expected to fail: see journal/bug-k16-recovery-on-overloaded-cores.md. The limit is that of the independent check. */
+    /** Expected to fail: see journal/bugs/k16-recovery-on-overloaded-cores.md. The limit is that of the independent check. */
     @Test
     void commitsWithinTwoMinutesOnWorkersThatAreOverloadedAfterTheLoss() {
         try (var run = new ScriptedRun(1, VARIANT, 5)) {
@@ -71,9 +71,10 @@ class BackupTest {
     void retainsTwoBackupsAndTheSnapshotFromWhichForkStarts() {
         try (ScriptedRun run = createSlowRun(1)) {
             run.runUntilTick(100);
-            List<Archive.Snapshot> backups = run.getRun(1).archive().listBackups();
+            List<Artifacts.Snapshot> backups = run.getRun(1).artifacts().listBackups();
             assertEquals(2, backups.size());
-            assertEquals(backups.getLast(), run.getRun(1).archive().snapshots().getLast());
+            assertEquals(
+                    backups.getLast(), run.getRun(1).artifacts().snapshots().getLast());
 
             int forkTick = backups.getLast().getTick();
             long forkId = run.forkRun(forkTick);
@@ -83,8 +84,8 @@ class BackupTest {
 
             assertEquals(
                     List.of(forkTick, run.cluster.workload.spec.finalTick()),
-                    run.getRun(forkId).removeAutomaticSnapshots().archive().snapshots().stream()
-                            .map(Archive.Snapshot::getTick)
+                    run.getRun(forkId).removeAutomaticSnapshots().artifacts().snapshots().stream()
+                            .map(Artifacts.Snapshot::getTick)
                             .toList());
         }
     }
@@ -104,7 +105,7 @@ class BackupTest {
     }
 
     private static long countSnapshotCopiesOnCoordinators(ScriptedRun run) {
-        List<String> paths = run.getRun(1).listBlobs().snapshots().stream()
+        List<String> paths = run.world.listSnapshotShards(run.getRun(1)).stream()
                 .flatMap(List::stream)
                 .map(BlobFiles::getPath)
                 .toList();

@@ -121,6 +121,7 @@ class CatalogSimulationTest {
     private static EnsembleSimulation createEnsemble(int seed, Workload workload) {
         var ensemble = new EnsembleSimulation(seed, workload, 4, SimulatedCluster.AMPLE_MEMORY_BYTES);
         ensemble.cluster.residentRunCount = 0;
+        ensemble.cluster.residentValueBytes = 0;
         for (Host coordinator : ensemble.cluster.coordinators) {
             coordinator.kill();
             coordinator.start();

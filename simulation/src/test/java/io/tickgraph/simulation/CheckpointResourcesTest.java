@@ -5,8 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
-import io.tickgraph.protocol.state.Archive;
-import io.tickgraph.storage.BlobRef;
+import io.tickgraph.protocol.state.Artifacts;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +43,8 @@ class CheckpointResourcesTest {
     void chargesFirstCheckpointsOfForkToBudget() {
         try (var script = new ScriptedRun(1, AUDIT_VARIANT, 1)) {
             script.finishRuns();
-            Archive.Snapshot snapshot = script.getRun(1).archive().snapshots().getFirst();
+            Artifacts.Snapshot snapshot =
+                    script.getRun(1).artifacts().snapshots().getFirst();
             script.runFor(5 * SECOND_NANOS);
             long initialBytes = getChargedBytes(script);
             // Without executors, the fork writes no later checkpoint.
@@ -52,8 +52,7 @@ class CheckpointResourcesTest {
             script.forkRun(snapshot.getTick());
             script.runFor(5 * SECOND_NANOS);
 
-            long snapshotBytes =
-                    snapshot.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+            long snapshotBytes = snapshot.sumSizeBytes();
             long chargedBytes = getChargedBytes(script) - initialBytes;
             assertTrue(
                     chargedBytes >= snapshotBytes, "chargedBytes=" + chargedBytes + " snapshotBytes=" + snapshotBytes);

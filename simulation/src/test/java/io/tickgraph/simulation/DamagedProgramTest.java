@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import java.util.Arrays;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +79,7 @@ class DamagedProgramTest {
                     retry.lifecycle().failure().contains("tick 0 differs"),
                     retry.lifecycle().failure());
             RunRecord run = script.getRun(1);
-            assertTrue(run.archive().findSnapshot(11).isEmpty());
+            assertTrue(run.artifacts().findSnapshot(11).isEmpty());
             assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
         }
     }
@@ -86,6 +87,10 @@ class DamagedProgramTest {
     private static ScriptedRun startRun(boolean verifiesAll) {
         Workload workload =
                 verifiesAll ? Workload.getVariant(AUDIT_VARIANT) : Workload.getDefaultModeVariant(AUDIT_VARIANT);
-        return new ScriptedRun(1, workload, MACHINE_COUNT, SimulatedCluster.AMPLE_MEMORY_BYTES);
+        // Each worker can execute every shard, but has no memory for reserves, with which a kill would need no replay.
+        long memoryBytes = verifiesAll
+                ? SimulatedCluster.AMPLE_MEMORY_BYTES
+                : Arrays.stream(workload.spec.memoryBytes()).sum() * 5 / 4;
+        return new ScriptedRun(1, workload, MACHINE_COUNT, memoryBytes);
     }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The standbys of {@code verify = "standby"} stall no run, and {@code verified_tick} covers only what they reproduced. */
+/** The standbys of {@code verify = "standby"} stall no run, and a local replay verifies each shard that has none. */
 class DefaultStandbyTest {
     /** {@code signal-audit} in 6 shards, none of which sleeps. */
     private static final Workload SIX_SHARDS = Workload.getDefaultModeVariant(12);
@@ -56,21 +56,18 @@ class DefaultStandbyTest {
                 }
                 waitForCompletionWithoutStall(script);
 
-                assertEquals(SIX_SHARDS.spec.finalTick(), script.getRun(1).getVerifiedTick());
-                assertEquals(List.of(), listEvents(script.getRun(1), RunEvent.Type.VERIFICATION));
+                assertVerifiedBeforeEachCommit(script.getRun(1));
             }
         }
     }
 
     @ParameterizedTest
     @CsvSource({"1, 100", "1, 6", "2, 3", "3, 2", "3, 3"})
-    void waitsForNoStandbyThatCannotBePlaced(int machineCount, int shardsPerWorker) {
+    void replaysLocallyWhereNoStandbyFits(int machineCount, int shardsPerWorker) {
         try (var script = startRun(SIX_SHARDS, machineCount, shardsPerWorker)) {
             waitForCompletionWithoutStall(script);
 
-            assertEquals(-1, script.getRun(1).getVerifiedTick());
-            assertEquals(
-                    1, listEvents(script.getRun(1), RunEvent.Type.VERIFICATION).size());
+            assertVerifiedBeforeEachCommit(script.getRun(1));
             assertEquals(List.of(), listEvents(script.getRun(1), RunEvent.Type.PAUSE));
         }
     }
@@ -82,14 +79,12 @@ class DefaultStandbyTest {
             script.cluster.workers.getFirst().kill();
             waitForCompletionWithoutStall(script);
 
-            RunRecord run = script.getRun(1);
-            assertEquals(listEvents(run, RunEvent.Type.VERIFICATION).getFirst().fromTick() - 1, run.getVerifiedTick());
-            assertTrue(run.getVerifiedTick() >= 20);
+            assertVerifiedBeforeEachCommit(script.getRun(1));
         }
     }
 
     @Test
-    void passesBlockedStandbyAfterTimeout() {
+    void replaysLocallyWhileStandbyIsBlocked() {
         try (var script = startRun(ONE_SHARD, 2, 100)) {
             script.runUntilTick(20);
             Host standby = script.cluster.workers.stream()
@@ -97,21 +92,39 @@ class DefaultStandbyTest {
                     .findFirst()
                     .orElseThrow();
             standby.blocksTask = () -> true;
+            script.finishRuns();
+
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+            assertVerifiedBeforeEachCommit(script.getRun(1));
+        }
+    }
+
+    /** The standby is blocked, and the program of a local replay cannot be loaded. */
+    @Test
+    void commitsAfterTimeoutAndThenCatchesUp() {
+        try (var script = startRun(ONE_SHARD, 2, 100)) {
+            script.runUntilTick(20);
+            script.cluster.engine.programFailureCount = Integer.MAX_VALUE;
+            Host standby = script.cluster.workers.stream()
+                    .filter(worker -> !hasPrimary(script.getRun(1), worker))
+                    .findFirst()
+                    .orElseThrow();
+            standby.blocksTask = () -> true;
             script.runFor(COMMIT_TIMEOUT_NANOS);
             int verifiedTick = script.getRun(1).getCommittedTick();
-            script.runUntilTick(verifiedTick + 1);
+            script.runUntilTick(ONE_SHARD.spec.finalTick());
+            script.runFor(60 * SECOND_NANOS);
             assertEquals(verifiedTick, script.getRun(1).getVerifiedTick());
+            assertFalse(script.getRun(1).lifecycle().phase().isTerminal());
 
             standby.blocksTask = () -> false;
+            script.cluster.engine.programFailureCount = 0;
             Objects.requireNonNull(standby.process).unblockTasks();
             script.finishRuns();
             assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
-            assertEquals(verifiedTick, script.getRun(1).getVerifiedTick());
-
-            long verifiedForkId = script.forkRun(verifiedTick);
-            script.finishRuns();
+            assertEquals(ONE_SHARD.spec.finalTick(), script.getRun(1).getVerifiedTick());
             assertEquals(
-                    ONE_SHARD.spec.finalTick(), script.getRun(verifiedForkId).getVerifiedTick());
+                    2, listEvents(script.getRun(1), RunEvent.Type.VERIFICATION).size());
         }
     }
 
@@ -124,21 +137,19 @@ class DefaultStandbyTest {
                     .addWorker("joining-machine", SimulatedCluster.AMPLE_MEMORY_BYTES)
                     .start();
             script.runUntil(
-                    "the second verification event",
-                    () -> listEvents(script.getRun(1), RunEvent.Type.VERIFICATION)
-                                    .size()
-                            == 2);
+                    "a tick of two machines",
+                    () -> !script.getRun(1).progress().verifiedRanges().isEmpty());
             script.cluster.engine.miscalculatingShard = 0;
             script.finishRuns();
 
             assertEquals(1, script.getRun(1).progress().discards().size());
-            assertEquals(-1, script.getRun(1).getVerifiedTick());
+            assertVerifiedBeforeEachCommit(script.getRun(1));
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void continuesVerificationEventsAfterFailover(boolean hasJoiningMachine) {
+    void continuesVerificationAfterFailover(boolean hasJoiningMachine) {
         try (var script = startRun(SIX_SHARDS, 1, 100)) {
             script.cluster.workers.getFirst().computeSlowness = 5;
             script.runUntilTick(10);
@@ -155,11 +166,7 @@ class DefaultStandbyTest {
             script.resumeRun();
             script.finishRuns();
 
-            assertEquals(
-                    hasJoiningMachine ? List.of(true, false) : List.of(true),
-                    listEvents(script.getRun(1), RunEvent.Type.VERIFICATION).stream()
-                            .map(event -> event.detail().contains("after one execution"))
-                            .toList());
+            assertVerifiedBeforeEachCommit(script.getRun(1));
         }
     }
 
@@ -249,6 +256,11 @@ class DefaultStandbyTest {
         }
         script.finishRuns();
         assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+    }
+
+    private static void assertVerifiedBeforeEachCommit(RunRecord run) {
+        assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
+        assertEquals(List.of(), listEvents(run, RunEvent.Type.VERIFICATION));
     }
 
     private static boolean hasPrimary(RunRecord run, Host worker) {

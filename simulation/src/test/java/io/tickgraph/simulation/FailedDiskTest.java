@@ -106,7 +106,7 @@ class FailedDiskTest {
             worker.disk.isHung = true;
             assertCompletes(script, 1);
             RunRecord run = script.getRun(1);
-            assertTrue(run.archive().findSnapshot(run.getCommittedTick()).isPresent());
+            assertTrue(run.artifacts().findSnapshot(run.getCommittedTick()).isPresent());
         }
     }
 
@@ -132,11 +132,8 @@ class FailedDiskTest {
         script.finishRuns();
         Host worker = script.cluster.workers.getFirst();
         worker.kill();
-        List<BlobRef> snapshot = script.getRun(1)
-                .archive()
-                .findSnapshot(SNAPSHOT_TICK)
-                .orElseThrow()
-                .shards();
+        List<BlobRef> snapshot = script.world.listShards(
+                script.getRun(1).artifacts().findSnapshot(SNAPSHOT_TICK).orElseThrow());
         for (BlobRef blob : snapshot) {
             worker.disk.setFile(BlobFiles.getPath(blob), holdsSnapshot ? getContent(script, blob) : null);
         }

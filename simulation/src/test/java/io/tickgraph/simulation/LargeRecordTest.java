@@ -1,7 +1,6 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
@@ -9,9 +8,9 @@ import io.tickgraph.protocol.state.RunSpec;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** An ended run that stays in the commit log counts against the limit for its owner's submissions. */
+/** A large record that stays in the commit log counts against the limit for its owner's submissions. */
 class LargeRecordTest {
-    private static final String FAILURE_MESSAGE = "The ended run is still in the commit log";
+    private static final String FAILURE_MESSAGE = "The ended run's schema is still in the commit log";
 
     @Test
     void endedRunOfSixMebibytesLeavesTheCommitLog() {
@@ -25,8 +24,7 @@ class LargeRecordTest {
 
     @Test
     void endedRunAboveSixtyFourMebibytesLeavesTheCommitLog() {
-        boolean hasLeft = leavesCommitLog(65 << 20);
-        expectFailure(AssertionError.class, FAILURE_MESSAGE, () -> assertTrue(hasLeft, FAILURE_MESSAGE));
+        assertTrue(leavesCommitLog(65 << 20), FAILURE_MESSAGE);
     }
 
     /** The run is cancelled while it is queued, so its schema is never decoded. */
@@ -39,8 +37,9 @@ class LargeRecordTest {
             ensemble.cluster.commitLog.applyDirectly(new Command.CancelRun(runId));
             assertTrue(
                     ensemble.getState().findRun(runId).orElseThrow().lifecycle().isRetired());
+            assertTrue(ensemble.getState().estimateSizeBytes() >= schemaBytes);
             return ensemble.cluster.world.queue.runUntil(
-                    () -> ensemble.getState().catalog().findPage(runId).isPresent(), 60 * SECOND_NANOS);
+                    () -> ensemble.getState().estimateSizeBytes() < 1 << 20, 60 * SECOND_NANOS);
         }
     }
 }

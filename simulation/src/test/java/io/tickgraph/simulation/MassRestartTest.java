@@ -1,13 +1,20 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.RunEvent;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once every process is back, a recovery must take the time of its work, and not that of a timeout or backoff. */
 class MassRestartTest {
@@ -53,6 +60,49 @@ class MassRestartTest {
             long recoveryNanos = world.queue.getNanos() - startNanos;
             assertTrue(recoveryNanos < MAX_RECOVERY_NANOS, "seed=" + seed + " has recoveryNanos=" + recoveryNanos);
             script.finishRuns();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4})
+    void recordsRestartOfAllProcessesAsOneEvent(long seed) {
+        try (var script = new ScriptedRun(seed, DENSE_VARIANT, 5)) {
+            script.runUntilTick(40);
+            int eventCount = script.getRun(1).activity().events().size();
+            int[] recoveryCounts = script.getRun(1).activity().recoveryCounts();
+
+            for (Host host : script.cluster.getHosts()) {
+                host.kill();
+                script.world.queue.schedule(5 * SECOND_NANOS + script.world.drawNanos(1, 1000), host::start);
+            }
+            script.runUntilTick(script.getRun(1).getCommittedTick() + 30);
+
+            assertEquals(
+                    List.of("RESTART"),
+                    script.getRun(1).activity().events().stream()
+                            .skip(eventCount)
+                            .map(event -> event.type().name())
+                            .filter(Set.of("RESTART", "FAILOVER", "TAKEOVER")::contains)
+                            .toList());
+            assertArrayEquals(recoveryCounts, script.getRun(1).activity().recoveryCounts());
+        }
+    }
+
+    @Test
+    void recordsFailoverAndTakeoverIfOtherWorkersSurvive() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 5)) {
+            script.runUntilTick(40);
+            String primaryName = script.getRun(1).activity().shards().getFirst().worker();
+
+            script.cluster.coordinators.forEach(Host::kill);
+            script.cluster.workers.stream()
+                    .filter(worker -> worker.name.equals(primaryName))
+                    .forEach(Host::kill);
+            script.cluster.coordinators.forEach(Host::start);
+            script.runUntilTick(script.getRun(1).getCommittedTick() + 30);
+
+            assertEquals(1, script.listEvents(1, RunEvent.Type.FAILOVER).size());
+            assertEquals(1, script.getRun(1).activity().recoveryCounts()[0]);
         }
     }
 

@@ -74,6 +74,44 @@ class MemoryCorruptionTest {
         }
     }
 
+    /** The standby finds the difference. The primary's check then names the cause, so that no machine is a suspect. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void namesCorruptGraphCopyUnderSecondExecution(int machineCount) {
+        for (long seed = 0; seed < 4; seed++) {
+            try (var script = createDefaultModeRun(seed, machineCount)) {
+                script.runUntilTick(40);
+                flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
+                script.finishRuns();
+
+                RunRecord run = script.getRun(1);
+                assertEquals(run.getSpec().finalTick(), run.getVerifiedTick(), "seed=" + seed);
+                assertTrue(countCorruptionEvents(run, "graph") > 0, "seed=" + seed);
+                assertTrue(
+                        run.progress().discards().stream()
+                                .allMatch(discard -> discard.machines().isEmpty()),
+                        "seed=" + seed);
+            }
+        }
+    }
+
+    /** The logs may hold wrong ticks, and the copy that caused them is gone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsNoWrongTickAfterFlipInEdgeAndCrash(boolean hasDefaultMode) {
+        for (long seed = 0; seed < 6; seed++) {
+            try (var script =
+                    hasDefaultMode ? createDefaultModeRun(seed, 3) : new ScriptedRun(seed, AUDIT_VARIANT, 3)) {
+                script.runUntilTick(40);
+                flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
+                script.runFor((1 + seed) * SECOND_NANOS / 25);
+                restartWorkers(script);
+                script.finishRuns();
+                assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().phase(), "seed=" + seed);
+            }
+        }
+    }
+
     @Test
     void recordsFirstReplayMismatchAndContinues() {
         try (var script = new ScriptedRun(1, AUDIT_VARIANT, 1)) {
@@ -174,6 +212,11 @@ class MemoryCorruptionTest {
                 script.finishRuns();
             }
         }
+    }
+
+    private static ScriptedRun createDefaultModeRun(long seed, int machineCount) {
+        return new ScriptedRun(
+                seed, Workload.getDefaultModeVariant(AUDIT_VARIANT), machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES);
     }
 
     private static void restartWorkers(ScriptedRun script) {

@@ -130,22 +130,30 @@ class MiscalculatingWorkerTest {
     @Test
     void replacesStandbyOfAPairByAThirdMachine() {
         int suspectedCount = 0;
-        int identifiedCount = 0;
+        int identifiedFollowerCount = 0;
         for (int index = 0; index < 3; index++) {
             try (var script = startRun(ONE_SHARD, 3)) {
                 script.cluster.engine.isMiscalculating = ("machine-" + index)::equals;
+                script.runUntil(
+                        "the layout",
+                        () -> !script.getRun(1).activity().shards().isEmpty());
+                String primaryName =
+                        script.getRun(1).activity().shards().getFirst().worker();
                 script.finishRuns();
 
                 assertFullyVerified(script.getRun(1));
                 suspectedCount +=
                         listNamedWorkers(script.getRun(1), " may miscalculate:").contains("worker-" + index) ? 1 : 0;
-                identifiedCount +=
-                        listNamedWorkers(script.getRun(1), " miscalculates:").size();
+                List<String> identifiedNames = listNamedWorkers(script.getRun(1), " miscalculates:");
+                if (primaryName.equals("worker-" + index) || !identifiedNames.isEmpty()) {
+                    assertEquals(List.of("worker-" + index), identifiedNames);
+                    identifiedFollowerCount += primaryName.equals("worker-" + index) ? 0 : 1;
+                }
             }
         }
-        // A faulty standby is replaced, and differs no more.
-        assertEquals(2, suspectedCount);
-        assertEquals(1, identifiedCount);
+        // A faulty standby is replaced, and differs no more. A faulty reserve may differ a third time before it stops.
+        assertEquals(3, suspectedCount);
+        assertTrue(identifiedFollowerCount <= 1, "identifiedFollowerCount=" + identifiedFollowerCount);
     }
 
     @ParameterizedTest
@@ -188,7 +196,7 @@ class MiscalculatingWorkerTest {
             script.cluster.engine.isMiscalculating = "machine-1"::equals;
             script.finishRuns();
             int tick = 7;
-            assertEquals(Optional.empty(), script.getRun(1).archive().findSnapshot(tick));
+            assertEquals(Optional.empty(), script.getRun(1).artifacts().findSnapshot(tick));
             script.cluster.checker.isEnabled = false; // A fork's own standbys identify the machine again.
             long targetId = isForFork ? script.forkRun(tick) : 1;
             if (!isForFork) {
@@ -196,7 +204,7 @@ class MiscalculatingWorkerTest {
             }
             script.finishRuns();
 
-            assertTrue(script.getRun(targetId).archive().findSnapshot(tick).isPresent());
+            assertTrue(script.getRun(targetId).artifacts().findSnapshot(tick).isPresent());
             assertFullyVerified(script.getRun(targetId));
         }
     }

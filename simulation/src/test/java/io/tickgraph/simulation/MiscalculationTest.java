@@ -1,9 +1,9 @@
 package io.tickgraph.simulation;
 
-import static io.tickgraph.testing.ExpectedFailure.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import java.util.Map;
@@ -33,7 +33,7 @@ class MiscalculationTest {
                     seed, Workload.getDefaultModeVariant(AUDIT_VARIANT), 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
                 script.runUntilTick(20);
                 script.cluster.engine.miscalculation = miscalculation;
-                script.cluster.engine.miscalculatingShard = 0;
+                miscalculateUncommittedTick(script);
                 script.finishRuns();
 
                 RunRecord run = script.getRun(1);
@@ -41,6 +41,17 @@ class MiscalculationTest {
                 assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
                 assertEquals(1, run.progress().discards().size());
             }
+        }
+    }
+
+    /** A reserve that is catching up may get the fault in a committed tick. It must report that, and the fault is injected again. */
+    private static void miscalculateUncommittedTick(ScriptedRun script) {
+        while (script.getRun(1).progress().discards().isEmpty()) {
+            int eventCount = script.listEvents(1, RunEvent.Type.CORRUPTION).size();
+            script.cluster.engine.miscalculatingShard = 0;
+            script.runUntil(
+                    "the report of the miscalculation",
+                    () -> script.listEvents(1, RunEvent.Type.CORRUPTION).size() > eventCount);
         }
     }
 
@@ -52,7 +63,12 @@ class MiscalculationTest {
             script.cluster.engine.miscalculation = TrackingEngine.Miscalculation.COUNT;
             script.cluster.engine.miscalculatingShard = 0;
 
-            expectFailure(AssertionError.class, "differs from the reference", script::finishRuns);
+            script.finishRuns();
+
+            RunRecord run = script.getRun(1);
+            assertEquals(RunState.COMPLETED, run.lifecycle().getState());
+            assertEquals(run.getSpec().finalTick(), run.getVerifiedTick());
+            assertEquals(1, run.progress().discards().size());
         }
     }
 
@@ -97,7 +113,7 @@ class MiscalculationTest {
         SeedSweep sweep = SeedSweep.runSeeds(0, SEED_COUNT, seed -> Simulation.runSeedWithStandbys(seed, false));
 
         assertEquals(Map.of(), sweep.failures());
-        assertTrue(sweep.seedCounts().containsKey("event: VERIFICATION"));
+        assertTrue(sweep.seedCounts().containsKey("observed: local replay"));
     }
 
     @Test

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
@@ -30,7 +30,7 @@ class MissingSnapshotTest {
     void keepsSnapshotsThroughAStaggeredRestart() {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.finishRuns();
-            List<List<BlobRef>> expectedSnapshots = script.getRun(1).listBlobs().snapshots();
+            List<List<BlobRef>> expectedSnapshots = script.world.listSnapshotShards(script.getRun(1));
             List<Host> holders = List.copyOf(script.cluster.workers);
             holders.forEach(Host::kill);
             script.cluster.addWorker("empty-machine", 1).start();
@@ -40,7 +40,7 @@ class MissingSnapshotTest {
 
             holders.forEach(Host::start);
             script.runFor(120 * SECOND_NANOS);
-            assertEquals(expectedSnapshots, script.getRun(1).listBlobs().snapshots());
+            assertEquals(expectedSnapshots, script.world.listSnapshotShards(script.getRun(1)));
             assertFalse(isMissing(script, SNAPSHOT_TICK));
             assertEquals(List.of(), listRecomputations(script));
         }
@@ -50,7 +50,7 @@ class MissingSnapshotTest {
     void recomputesLostSnapshotsOnDemand() throws IOException {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.finishRuns();
-            script.destroyBlobs(script.getRun(1).listBlobs().snapshots().stream()
+            script.destroyBlobs(script.world.listSnapshotShards(script.getRun(1)).stream()
                     .flatMap(List::stream)
                     .toList());
             script.runFor(20 * SECOND_NANOS);
@@ -114,13 +114,13 @@ class MissingSnapshotTest {
 
     private static void requestExport(ScriptedRun script, int tick) {
         script.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, tick)
-                .skipMissingSnapshots(script.getRun(1), getService(script).getBlobCatalog()::isMissing));
+                .skipMissingSnapshots(script.getRun(1), getService(script)::isSnapshotMissing));
     }
 
     private static boolean isMissing(ScriptedRun script, int tick) {
-        Archive.Snapshot snapshot =
-                script.getRun(1).archive().findSnapshot(tick).orElseThrow();
-        return snapshot.hasMissingBlob(getService(script).getBlobCatalog()::isMissing);
+        Artifacts.Snapshot snapshot =
+                script.getRun(1).artifacts().findSnapshot(tick).orElseThrow();
+        return getService(script).isSnapshotMissing(snapshot);
     }
 
     private static List<RunRecord> listRecomputations(ScriptedRun script) {

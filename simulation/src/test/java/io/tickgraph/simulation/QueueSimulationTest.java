@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
@@ -191,12 +192,11 @@ class QueueSimulationTest {
                 spec.globalPlan(),
                 spec.finalTick(),
                 spec.snapshotTicks(),
-                false,
+                VerificationPolicy.SAMPLED,
                 spec.stateBytes(),
                 memoryBytes,
                 spec.origin(),
                 spec.tickLogBytes(),
-                false,
                 spec.resultSchema());
     }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
@@ -133,17 +134,16 @@ class RecomputedRowsTest {
         RunSpec spec = WORKLOAD.spec;
         return new RunSpec(
                 spec.graphId(),
-                spec.scenarioJson().replaceFirst("(\"format_version\" *: *)4", "$13"),
+                spec.scenarioJson().replaceFirst("(\"format_version\" *: *)\\d+", "$13"),
                 spec.modelJar(),
                 spec.globalPlan(),
                 spec.finalTick(),
                 spec.snapshotTicks(),
-                false,
+                VerificationPolicy.SAMPLED,
                 spec.stateBytes(),
                 spec.memoryBytes(),
                 spec.origin(),
                 spec.tickLogBytes(),
-                false,
                 spec.resultSchema());
     }
 

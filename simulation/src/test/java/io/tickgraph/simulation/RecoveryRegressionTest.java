@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.RunFiles;
@@ -60,7 +60,7 @@ class RecoveryRegressionTest {
             int forkTick = script.getRun(1).getCommittedTick();
             long forkId = script.forkRun(forkTick);
             script.finishRuns();
-            List<Archive.OutputPart> parts = script.getRun(forkId).archive().outputParts();
+            List<Artifacts.OutputPart> parts = script.getRun(forkId).artifacts().outputParts();
             assertTrue(parts.stream().anyMatch(part -> part.lastTick() == forkTick), parts::toString);
             assertFalse(parts.stream().anyMatch(part -> part.firstTick() <= forkTick && part.lastTick() > forkTick));
         }
@@ -84,11 +84,8 @@ class RecoveryRegressionTest {
     void refetchesSnapshotDamagedAfterVerification(long seed) {
         try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(SNAPSHOT_TICK + 10);
-            List<BlobRef> blobs = script.getRun(1)
-                    .archive()
-                    .findSnapshot(SNAPSHOT_TICK)
-                    .orElseThrow()
-                    .shards();
+            List<BlobRef> blobs = script.world.listShards(
+                    script.getRun(1).artifacts().findSnapshot(SNAPSHOT_TICK).orElseThrow());
             List<String> intactCopies = readCopies(script, blobs);
             script.damageBlobsOnTwoWorkers(blobs);
             assertFalse(script.getRun(script.forkRun(SNAPSHOT_TICK)).isAwaitingSnapshot());

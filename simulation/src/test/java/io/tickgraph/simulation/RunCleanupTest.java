@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Ownership;
 import io.tickgraph.protocol.state.RunBlobs;
@@ -36,7 +36,7 @@ class RunCleanupTest {
     @Test
     void deletesUnsealedOutputPartsOfADeletedRun() {
         try (var script = startRunUntilFirstPart()) {
-            assertEquals(List.of(), script.getRun(1).archive().outputParts());
+            assertEquals(List.of(), script.getRun(1).artifacts().outputParts());
             script.deleteRun();
 
             script.runFor(60 * SECOND_NANOS);
@@ -58,7 +58,8 @@ class RunCleanupTest {
             assertEquals(
                     Stream.concat(
                                     blobs.outputParts().stream(),
-                                    blobs.snapshots().stream().flatMap(List::stream))
+                                    script.world.listSnapshotShards(script.getRun(1)).stream()
+                                            .flatMap(List::stream))
                             .map(BlobFiles::getPath)
                             .collect(Collectors.toSet()),
                     listDerivedFiles(script));
@@ -132,11 +133,11 @@ class RunCleanupTest {
     }
 
     private static List<BlobRef> awaitSnapshotBlobs(ScriptedRun script, long runId) {
-        Supplier<Optional<Archive.Snapshot>> findSnapshot =
-                () -> script.getRun(runId).archive().findSnapshot(SNAPSHOT_TICK);
+        Supplier<Optional<Artifacts.Snapshot>> findSnapshot =
+                () -> script.getRun(runId).artifacts().findSnapshot(SNAPSHOT_TICK);
         script.runUntil(
                 "the registration of the snapshot", () -> findSnapshot.get().isPresent());
-        return findSnapshot.get().orElseThrow().shards();
+        return script.world.listShards(findSnapshot.get().orElseThrow());
     }
 
     private static void assertStoredOnAllWorkers(ScriptedRun script, List<BlobRef> blobs) {
@@ -158,7 +159,7 @@ class RunCleanupTest {
         return script;
     }
 
-    /** Returns the paths of the workers' blobs, without the graph and the histories. */
+    /** Returns the paths of the workers' blobs, without the graph and the commit log's blobs. */
     private static Set<String> listDerivedFiles(ScriptedRun script) {
         Set<String> paths = script.cluster.workers.stream()
                 .flatMap(worker -> worker.disk.listDirectory("blobs").stream())
@@ -167,7 +168,7 @@ class RunCleanupTest {
                 .collect(Collectors.toCollection(HashSet::new));
         script.cluster.workload.graph.listBlobs().forEach(blob -> paths.remove(BlobFiles.getPath(blob)));
         script.cluster.commitLog.getState().runs().stream()
-                .flatMap(run -> run.listBlobs().histories().stream())
+                .flatMap(run -> run.listBlobs().streamLogBlobs())
                 .forEach(blob -> paths.remove(BlobFiles.getPath(blob)));
         return paths;
     }

@@ -3,14 +3,18 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Ownership;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +45,47 @@ final class ScriptedRun implements AutoCloseable {
 
     RunRecord getRun(long runId) {
         return cluster.commitLog.getState().findRun(runId).orElseThrow();
+    }
+
+    /** Starts a run of the workload on {@code pool}, whose shards have the estimate {@code shardBytes}. */
+    long admitRun(VerificationPolicy policy, long shardBytes, List<Host> pool) {
+        long runId = cluster.commitLog.getState().nextRunId();
+        var memoryBytes = new long[cluster.workload.spec.getShardCount()];
+        Arrays.fill(memoryBytes, shardBytes);
+        cluster.commitLog.applyDirectly(new Command.Batch(List.of(
+                new Command.SubmitRun("run-" + runId, 0, createSpec(policy, memoryBytes), 3, Optional.empty()),
+                new Command.AdmitRun(runId, pool.stream().map(host -> host.name).toList()))));
+        return runId;
+    }
+
+    RunSpec createSpec(VerificationPolicy policy, long[] memoryBytes) {
+        RunSpec spec = cluster.workload.spec;
+        return new RunSpec(
+                spec.graphId(),
+                spec.scenarioJson(),
+                spec.modelJar(),
+                spec.globalPlan(),
+                spec.finalTick(),
+                spec.snapshotTicks(),
+                policy,
+                spec.stateBytes(),
+                memoryBytes,
+                spec.origin(),
+                spec.tickLogBytes(),
+                spec.resultSchema());
+    }
+
+    /** Pauses the run once it has committed a tick, and lets its placement settle. */
+    void pauseAfterFirstCommit(long runId) {
+        runUntil("a commit of run " + runId, () -> getRun(runId).getCommittedTick() >= 0);
+        cluster.commitLog.applyDirectly(new Command.SetPaused(runId, true));
+        runFor(5 * SECOND_NANOS);
+    }
+
+    List<RunEvent> listEvents(long runId, RunEvent.Type type) {
+        return getRun(runId).activity().events().stream()
+                .filter(event -> event.type() == type)
+                .toList();
     }
 
     long forkRun(int tick) {

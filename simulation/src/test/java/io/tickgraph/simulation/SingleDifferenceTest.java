@@ -123,7 +123,7 @@ class SingleDifferenceTest {
             RunRecord run = script.getRun(1);
             assertEquals(-1, script.cluster.engine.miscalculatingShard);
             assertEquals(OptionalInt.empty(), run.lifecycle().firstSuspectTick());
-            assertTrue(run.archive().findSnapshot(exportTick).isPresent());
+            assertTrue(run.artifacts().findSnapshot(exportTick).isPresent());
             RunEvent event = run.activity().events().getLast();
             assertEquals(RunEvent.Type.CORRUPTION, event.type());
             assertEquals(0, event.fromTick());

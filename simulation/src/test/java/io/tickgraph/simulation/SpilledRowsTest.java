@@ -115,8 +115,8 @@ class SpilledRowsTest {
     }
 
     private static void assertSealsTick(ScriptedRun script, int tick, int seed) {
-        boolean isSealed =
-                script.world.queue.runUntil(() -> script.getRun(1).archive().sealedTick() >= tick, 100 * SECOND_NANOS);
+        boolean isSealed = script.world.queue.runUntil(
+                () -> script.getRun(1).artifacts().sealedTick() >= tick, 100 * SECOND_NANOS);
         assertTrue(
                 isSealed, "seed=" + seed + ": " + script.getRun(1).lifecycle().getReason());
     }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
@@ -47,10 +47,13 @@ class StoredDataTest {
                 host.start();
             }
             script.runUntil("the end", () -> script.getRun(1).lifecycle().isRetired());
-            assertTrue(script.getRun(1).archive().findSnapshot(SNAPSHOT_TICK).isEmpty());
+            assertTrue(script.getRun(1).artifacts().findSnapshot(SNAPSHOT_TICK).isEmpty());
             script.runUntil(
                     "the snapshot",
-                    () -> script.getRun(1).archive().findSnapshot(SNAPSHOT_TICK).isPresent());
+                    () -> script.getRun(1)
+                            .artifacts()
+                            .findSnapshot(SNAPSHOT_TICK)
+                            .isPresent());
         }
     }
 
@@ -58,9 +61,8 @@ class StoredDataTest {
     void restoresRequestedSnapshotWithoutCopies() throws IOException {
         try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
             script.finishRuns();
-            script.destroyBlobs(getSnapshot(script).shards());
-            script.runUntil(
-                    "the snapshot", () -> isStored(script, getSnapshot(script).shards()));
+            script.destroyBlobs(script.world.listShards(getSnapshot(script)));
+            script.runUntil("the snapshot", () -> isStored(script, script.world.listShards(getSnapshot(script))));
         }
     }
 
@@ -161,7 +163,7 @@ class StoredDataTest {
             SimulatedDisk disk = script.cluster.workers.getFirst().disk;
             // Eviction ignores snapshots that would add less than a tenth to the free space.
             long snapshotBytes = script.getRun(1)
-                    .archive()
+                    .artifacts()
                     .findSnapshot(finalTick)
                     .orElseThrow()
                     .sumSizeBytes();
@@ -173,7 +175,7 @@ class StoredDataTest {
             assertEquals(
                     Stall.Resource.DISK,
                     script.getRun(2).lifecycle().stall().orElseThrow().resource());
-            assertTrue(script.getRun(1).archive().findSnapshot(finalTick).isPresent());
+            assertTrue(script.getRun(1).artifacts().findSnapshot(finalTick).isPresent());
             disk.isHung = false;
         }
     }
@@ -208,8 +210,8 @@ class StoredDataTest {
                 .findFirst();
     }
 
-    private static Archive.Snapshot getSnapshot(ScriptedRun script) {
-        return script.getRun(1).archive().findSnapshot(SNAPSHOT_TICK).orElseThrow();
+    private static Artifacts.Snapshot getSnapshot(ScriptedRun script) {
+        return script.getRun(1).artifacts().findSnapshot(SNAPSHOT_TICK).orElseThrow();
     }
 
     private static boolean isStored(ScriptedRun script, List<BlobRef> blobs) {

@@ -152,7 +152,7 @@ class StoredHistoryTest {
                     fork.lifecycle(),
                     fork.ownership(),
                     new Progress(history, Optional.empty(), List.of(), 0),
-                    fork.archive(),
+                    fork.artifacts(),
                     fork.activity());
             var page = new BlobRef("2".repeat(64), 1);
             script.cluster.checker.isEnabled = false; // It rejects the blobs that no process has stored.
@@ -286,7 +286,7 @@ class StoredHistoryTest {
     private static int findInteriorTick(ScriptedRun script) {
         RunRecord run = script.getRun(1);
         return IntStream.range(1, run.getCommittedTick())
-                .filter(tick -> run.archive().findSnapshot(tick).isEmpty())
+                .filter(tick -> run.artifacts().findSnapshot(tick).isEmpty())
                 .filter(tick -> run.getHistory().listSegments(tick, tick + 1).size() == 1)
                 .findFirst()
                 .orElseThrow();

@@ -56,7 +56,7 @@ class StrandedPrimaryTest {
             script.finishRuns();
 
             assertTrue(script.getRun(1)
-                    .archive()
+                    .artifacts()
                     .findSnapshot(WORKLOAD.spec.finalTick())
                     .isPresent());
         }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.OutputCoverage;
 import io.tickgraph.protocol.state.RunRecord;
@@ -44,7 +44,7 @@ class SuspectRunRepairTest {
             int wrongTick = findTickWithRows(1);
             assertTrue(wrongTick < SUSPECT_TICK);
             script.cluster.engine.outputsByTick.put(wrongTick, new byte[0]);
-            Archive archive = script.getRun(1).archive();
+            Artifacts artifacts = script.getRun(1).artifacts();
             long firstRunId = script.cluster.commitLog.getState().nextRunId();
             script.runFor(240 * SECOND_NANOS);
 
@@ -54,7 +54,7 @@ class SuspectRunRepairTest {
             assertTrue(failure.contains("tick " + wrongTick + " differs"), failure);
             assertEquals(
                     OptionalInt.of(SUSPECT_TICK), script.getRun(1).lifecycle().firstSuspectTick());
-            assertEquals(archive, script.getRun(1).archive());
+            assertEquals(artifacts, script.getRun(1).artifacts());
         }
     }
 
@@ -73,7 +73,7 @@ class SuspectRunRepairTest {
         script.destroyBlobs(script.getRun(1).listBlobs().outputParts());
         script.runUntil("the suspect tick", () -> script.getRun(1).lifecycle().isSuspect(SUSPECT_TICK));
         assertTrue(
-                script.getRun(1).archive().outputParts().stream()
+                script.getRun(1).artifacts().outputParts().stream()
                         .anyMatch(part -> part.firstTick() < SUSPECT_TICK && part.lastTick() >= SUSPECT_TICK),
                 "No part has both trusted and suspect ticks");
         return script;
@@ -82,8 +82,8 @@ class SuspectRunRepairTest {
     private static void assertTrustedRows(ScriptedRun script) {
         RunRecord run = script.getRun(1);
         assertEquals(OptionalInt.of(SUSPECT_TICK), run.lifecycle().firstSuspectTick());
-        Archive archive = run.getTrustedArchive();
-        for (Archive.OutputPart part : archive.outputParts()) {
+        Artifacts artifacts = run.getTrustedArtifacts();
+        for (Artifacts.OutputPart part : artifacts.outputParts()) {
             assertTrue(
                     script.cluster.workers.stream()
                             .anyMatch(worker ->
@@ -92,7 +92,7 @@ class SuspectRunRepairTest {
         }
         long[] expectedHashes = Arrays.copyOf(WORKLOAD.expectedOutputHashes, SUSPECT_TICK);
         assertTrue(Arrays.stream(expectedHashes).anyMatch(hash -> hash != 0));
-        assertArrayEquals(expectedHashes, Arrays.copyOf(script.client.hashOutputs(archive), SUSPECT_TICK));
+        assertArrayEquals(expectedHashes, Arrays.copyOf(script.client.hashOutputs(artifacts), SUSPECT_TICK));
         assertEquals(Optional.empty(), OutputCoverage.findDefect(run));
         assertEquals(List.of(), script.cluster.commitLog.getState().getRecomputations(1));
     }

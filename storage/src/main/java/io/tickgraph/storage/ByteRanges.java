@@ -22,6 +22,10 @@ public final class ByteRanges {
             output = new BinaryOutput(expectedBytes);
         }
 
+        public void addVarint(int value) {
+            output.writeUnsigned(value);
+        }
+
         /** Appends {@code sizeBytes} as a varint, then that many bytes of {@code source}. */
         public void addSizedRange(byte[] source, int offset, int sizeBytes) {
             output.writeUnsigned(sizeBytes);

@@ -10,15 +10,16 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
-/** The format of checkpoints and snapshot blobs: checksummed blocks with a version, a header and a state capture. */
+/**
+ * The format of checkpoints: checksummed blocks with a header and a state capture. It has no version, because no release reads
+ * the checkpoints of another.
+ */
 public final class CheckpointFile {
-    /** The run key of a snapshot blob, which several runs may share. */
+    /** The run key in the header of a {@link SnapshotBlob}, which several runs may share. */
     public static final long SNAPSHOT_RUN_KEY = 0;
 
-    private static final int MAGIC = 0x54474350;
-    private static final int FORMAT_VERSION = 1;
     private static final byte COMMIT_MARKER = 'C';
-    private static final RecordCodec<Header> CODEC = RecordCodec.createForStorage(Header.class);
+    private static final RecordCodec<Header> CODEC = RecordCodec.create(Header.class);
 
     private CheckpointFile() {}
 
@@ -32,6 +33,18 @@ public final class CheckpointFile {
             long runKey, int shard, LogPosition position, long digest, BatchSet outbox, List<OutputChunk> outputs) {
         public Header withRunKey(long newRunKey) {
             return new Header(newRunKey, shard, position, digest, outbox, outputs);
+        }
+
+        void checkIdentity(long expectedRunKey, int expectedShard) throws IOException {
+            if (runKey != expectedRunKey || shard != expectedShard) {
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "A checkpoint has shard=%d and runKey=%016x, expected %d and %016x",
+                        shard,
+                        runKey,
+                        expectedShard,
+                        expectedRunKey));
+            }
         }
     }
 
@@ -49,47 +62,16 @@ public final class CheckpointFile {
 
     public static void writeCheckpoint(OutputStream target, Header header, StateWriter state) throws IOException {
         var blocks = new BlockOutputStream(target);
-        List<ByteBuffer> encodedHeader = CODEC.encodeSegments(header);
-        var output = new DataOutputStream(blocks);
-        output.writeInt(MAGIC);
-        output.writeInt(FORMAT_VERSION);
-        output.writeInt(BinaryOutput.countBytes(encodedHeader));
-        for (ByteBuffer segment : encodedHeader) {
-            output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
-        }
+        CODEC.writeWithLength(new DataOutputStream(blocks), header);
         state.writeTo(blocks);
         blocks.finishBlocks();
     }
 
     /** Reads the header, and checks that the file belongs to {@code shard} of the run with {@code runKey}. */
     public static Reader openReader(InputStream source, long runKey, int shard) throws IOException {
-        return openReader(source, MAGIC, runKey, shard);
-    }
-
-    static Reader openReader(InputStream source, int magic, long runKey, int shard) throws IOException {
         var input = new DataInputStream(new BlockInputStream(source));
-        int actualMagic = input.readInt();
-        int version = input.readInt();
-        if (actualMagic != magic || version != FORMAT_VERSION) {
-            throw new IOException(String.format(
-                    Locale.ROOT,
-                    "The checkpoint for shard=%d has magic=%08x and formatVersion=%d, expected %08x and %d",
-                    shard,
-                    actualMagic,
-                    version,
-                    magic,
-                    FORMAT_VERSION));
-        }
-        Header header = CODEC.decode(input.readNBytes(input.readInt()));
-        if (header.runKey() != runKey || header.shard() != shard) {
-            throw new IOException(String.format(
-                    Locale.ROOT,
-                    "A checkpoint has shard=%d and runKey=%016x, expected %d and %016x",
-                    header.shard(),
-                    header.runKey(),
-                    shard,
-                    runKey));
-        }
+        Header header = CODEC.readWithLength(input);
+        header.checkIdentity(runKey, shard);
         return new Reader(header, input);
     }
 
@@ -97,22 +79,20 @@ public final class CheckpointFile {
     public static CheckpointLayout sealFile(DiskFile file) throws IOException {
         file.appendBytes(ByteBuffer.wrap(new byte[] {COMMIT_MARKER}));
         file.syncContent();
-        return readLayout(file, file.getSizeBytes());
+        return readLayout(file);
     }
 
-    static boolean isSealed(DiskFile file) throws IOException {
-        return DiskStreams.openInput(file, Math.max(0, file.getSizeBytes() - 1)).read() == COMMIT_MARKER;
-    }
-
-    /** Identifies the sealed checkpoint in the first {@code sizeBytes} of {@code file}, without verifying it. */
-    static CheckpointLayout readLayout(DiskFile file, long sizeBytes) throws IOException {
-        if (sizeBytes <= 2 * BlockOutputStream.HEADER_BYTES) {
-            throw new IOException("A checkpoint has the invalid sizeBytes=" + sizeBytes);
+    /** Identifies the sealed checkpoint in {@code file}, without verifying it. */
+    static CheckpointLayout readLayout(DiskFile file) throws IOException {
+        long sizeBytes = file.getSizeBytes();
+        if (sizeBytes <= 2 * BlockOutputStream.HEADER_BYTES
+                || DiskStreams.openInput(file, sizeBytes - 1).read() != COMMIT_MARKER) {
+            throw new IOException("A checkpoint file of sizeBytes=" + sizeBytes + " has no commit marker");
         }
         ByteBuffer checksums = ByteBuffer.allocate(Long.BYTES);
         file.readBytes(Integer.BYTES, checksums.slice(0, Integer.BYTES));
         file.readBytes(sizeBytes - 1 - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
-        return new CheckpointLayout(new CheckpointLayout.Base(sizeBytes, checksums.getLong()), sizeBytes);
+        return new CheckpointLayout(sizeBytes, checksums.getLong());
     }
 
     /** Verifies every block of a sealed file, and returns its position. */

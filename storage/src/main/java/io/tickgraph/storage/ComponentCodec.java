@@ -6,6 +6,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Stores one record class as its component count followed by the components. */
@@ -13,6 +14,9 @@ final class ComponentCodec {
     private final Class<?> type;
     private final RecordComponent[] components;
     private final ValueCodec[] codecs;
+
+    /** Most components are integers, which then need none of the indirect calls of their codec. */
+    private final Class<?>[] componentTypes;
     /** Created at the first use, because that generates classes. Threads may race to do so: a record's fields are final. */
     private @Nullable Handles handles;
 
@@ -22,6 +26,7 @@ final class ComponentCodec {
         this.type = type;
         components = type.getRecordComponents();
         codecs = new ValueCodec[components.length];
+        componentTypes = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         try {
             for (int index = 0; index < components.length; index++) {
                 components[index].getAccessor().setAccessible(true);
@@ -35,7 +40,14 @@ final class ComponentCodec {
     void writeRecord(BinaryOutput output, Object value) {
         output.writeUnsigned(codecs.length);
         for (int index = 0; index < codecs.length; index++) {
-            codecs[index].writer().accept(output, getComponent(value, index));
+            Object component = getComponent(value, index);
+            if (componentTypes[index] == int.class) {
+                output.writeSigned((Integer) component);
+            } else if (componentTypes[index] == long.class) {
+                output.writeSigned((Long) component);
+            } else {
+                codecs[index].writer().accept(output, component);
+            }
         }
     }
 
@@ -48,7 +60,13 @@ final class ComponentCodec {
         input.enterRecord();
         Object[] values = new Object[codecs.length];
         for (int index = 0; index < (int) storedCount; index++) {
-            values[index] = codecs[index].reader().apply(input);
+            if (componentTypes[index] == int.class) {
+                values[index] = ScalarCodecs.readInt(input);
+            } else if (componentTypes[index] == long.class) {
+                values[index] = ScalarCodecs.readLong(input);
+            } else {
+                values[index] = codecs[index].reader().apply(input);
+            }
         }
         input.exitRecord();
         return constructRecord(values, (int) storedCount);
@@ -69,13 +87,12 @@ final class ComponentCodec {
 
     private Handles createHandles() throws ReflectiveOperationException {
         var accessors = new MethodHandle[components.length];
-        Class<?>[] parameterTypes = new Class<?>[components.length];
+
         for (int index = 0; index < components.length; index++) {
             Method accessor = components[index].getAccessor();
             accessors[index] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-            parameterTypes[index] = components[index].getType();
         }
-        Constructor<?> canonical = type.getDeclaredConstructor(parameterTypes);
+        Constructor<?> canonical = type.getDeclaredConstructor(componentTypes);
         canonical.setAccessible(true);
         return new Handles(
                 accessors,

@@ -7,22 +7,20 @@ import java.util.zip.CRC32C;
 
 /**
  * The inputs of one tick of one shard, and the position that executing them yields. The same bytes are sent to replicas
- * and stored.
+ * and stored. They have no version, because no release reads the records of another.
  *
- * <p>Layout, big-endian: CRC32C of the rest, total size, format version, run key, shard, generation, previous position,
- * position, the globals, the size of each source shard's batch, the batches, and in the remaining bytes the setup log.
+ * <p>Layout, big-endian: CRC32C of the rest, total size, run key, shard, generation, previous position,
+ * position, the globals, the set of source shards, the size of each batch, the batches, and in the remaining bytes the setup log.
  */
 public record LogRecord(byte[] bytes) {
     /** The most bytes of batches that a shard may send, or receive, in one tick. They must fit in one message. */
     public static final int MAX_BATCH_BYTES = 1000 << 20;
 
     static final int SIZE_OFFSET = 4;
-    static final int HEADER_BYTES = 49;
+    static final int HEADER_BYTES = 48;
 
-    private static final byte FORMAT_VERSION = 1;
-    private static final int VERSION_OFFSET = 8;
-    private static final int RUN_KEY_OFFSET = 9;
-    private static final int SHARD_OFFSET = 17;
+    private static final int RUN_KEY_OFFSET = 8;
+    private static final int SHARD_OFFSET = 16;
 
     /**
      * Where a record belongs.
@@ -36,14 +34,14 @@ public record LogRecord(byte[] bytes) {
         private final long[] globals;
         private final BatchSet inbox;
 
-        private Inputs(long[] globals, byte[] recordBytes, int firstBatchOffset, int[] batchSizes) {
+        private Inputs(long[] globals, byte[] recordBytes, int firstBatchOffset, int[] sources, int[] batchSizes) {
             var offsets = new int[batchSizes.length + 1];
             offsets[0] = firstBatchOffset;
-            for (int source = 0; source < batchSizes.length; source++) {
-                offsets[source + 1] = offsets[source] + batchSizes[source];
+            for (int index = 0; index < batchSizes.length; index++) {
+                offsets[index + 1] = offsets[index] + batchSizes[index];
             }
             this.globals = globals;
-            inbox = new BatchSet(recordBytes, offsets);
+            inbox = new BatchSet(recordBytes, sources, offsets);
         }
 
         public long[] getGlobals() {
@@ -56,7 +54,7 @@ public record LogRecord(byte[] bytes) {
 
         /** Returns the words that describe the setup rounds before the tick, of which most records have none. */
         public long[] readSetupLog() {
-            ByteBuffer buffer = ByteBuffer.wrap(inbox.data()).position(inbox.offsets()[inbox.getShardCount()]);
+            ByteBuffer buffer = ByteBuffer.wrap(inbox.data()).position(inbox.offsets()[inbox.getBatchCount()]);
             var words = new long[buffer.remaining() / Long.BYTES];
             Arrays.setAll(words, _ -> buffer.getLong());
             return words;
@@ -65,8 +63,7 @@ public record LogRecord(byte[] bytes) {
         /** Completes the record that {@link #allocateInputs} began; {@code runKey} identifies the cluster and the run. */
         public LogRecord finishRecord(long runKey, Header header) {
             byte[] bytes = inbox.data();
-            ByteBuffer buffer =
-                    ByteBuffer.wrap(bytes).putInt(0).putInt(bytes.length).put(FORMAT_VERSION);
+            ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putInt(bytes.length);
             buffer.putLong(runKey).putInt(header.shard()).putInt(header.generation());
             buffer.putInt(header.previous().tick()).putLong(header.previous().hash());
             buffer.putInt(header.position().tick()).putLong(header.position().hash());
@@ -75,25 +72,32 @@ public record LogRecord(byte[] bytes) {
         }
     }
 
-    /** Allocates a record with a batch of {@code batchSizes[s]} bytes from each shard s. The caller fills its inbox. */
-    public static Inputs allocateInputs(long[] globals, int[] batchSizes, long... setupLog) {
-        int sizeBytes = HEADER_BYTES + 2 * Integer.BYTES + (globals.length + setupLog.length) * Long.BYTES;
+    /** Allocates a record with a batch of {@code batchSizes[i]} bytes from each of the ascending {@code sources}. The caller fills its inbox. */
+    public static Inputs allocateInputs(long[] globals, int[] sources, int[] batchSizes, long[] setupLog) {
+        byte[] sourceSet = ShardSet.of(sources).bytes;
+        int sizeBytes = HEADER_BYTES
+                + Varints.getSizeBytes(globals.length)
+                + Varints.getSizeBytes(sourceSet.length)
+                + sourceSet.length
+                + (globals.length + setupLog.length) * Long.BYTES;
         for (int batchBytes : batchSizes) {
             sizeBytes = Math.addExact(sizeBytes, Varints.getSizeBytes(batchBytes) + batchBytes);
         }
         var bytes = new byte[sizeBytes];
         ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
-        buffer.putInt(globals.length).putInt(batchSizes.length);
+        Varints.writeInt(buffer, globals.length);
         for (long global : globals) {
             buffer.putLong(global);
         }
+        Varints.writeInt(buffer, sourceSet.length);
+        buffer.put(sourceSet);
         for (int batchBytes : batchSizes) {
             Varints.writeInt(buffer, batchBytes);
         }
         for (int index = 0; index < setupLog.length; index++) {
             buffer.putLong(sizeBytes - (setupLog.length - index) * Long.BYTES, setupLog[index]);
         }
-        return new Inputs(globals, bytes, buffer.position(), batchSizes);
+        return new Inputs(globals, bytes, buffer.position(), sources, batchSizes);
     }
 
     /** Returns whether the record is undamaged and belongs to the run with {@code runKey}. */
@@ -101,7 +105,6 @@ public record LogRecord(byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         return bytes.length >= HEADER_BYTES
                 && buffer.getInt(0) == computeChecksum(bytes)
-                && bytes[VERSION_OFFSET] == FORMAT_VERSION
                 && buffer.getLong(RUN_KEY_OFFSET) == runKey;
     }
 
@@ -116,11 +119,16 @@ public record LogRecord(byte[] bytes) {
 
     public Inputs decodeInputs() {
         ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
-        var globals = new long[buffer.getInt()];
-        var batchSizes = new int[buffer.getInt()];
+        var globals = new long[Varints.readInt(buffer)];
         Arrays.setAll(globals, _ -> buffer.getLong());
-        Arrays.setAll(batchSizes, _ -> Varints.readInt(buffer));
-        return new Inputs(globals, bytes, buffer.position(), batchSizes);
+        var sourceSet = new byte[Varints.readInt(buffer)];
+        buffer.get(sourceSet);
+        int[] sources = new ShardSet(sourceSet).toArray();
+        var batchSizes = new int[sources.length];
+        for (int index = 0; index < batchSizes.length; index++) {
+            batchSizes[index] = Varints.readInt(buffer);
+        }
+        return new Inputs(globals, bytes, buffer.position(), sources, batchSizes);
     }
 
     private static int computeChecksum(byte[] bytes) {

@@ -1,5 +1,8 @@
 package io.tickgraph.storage;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -53,6 +56,19 @@ public final class RecordCodec<T> {
         var output = new BinaryOutput();
         codec.writer().accept(output, value);
         return output.finishSegments();
+    }
+
+    /** Writes the size of the encoded {@code value} in 4 bytes, and then its bytes. */
+    void writeWithLength(DataOutputStream output, T value) throws IOException {
+        List<ByteBuffer> segments = encodeSegments(value);
+        output.writeInt(BinaryOutput.countBytes(segments));
+        for (ByteBuffer segment : segments) {
+            output.write(segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
+        }
+    }
+
+    T readWithLength(DataInputStream input) throws IOException {
+        return decode(input.readNBytes(input.readInt()));
     }
 
     /** Decodes all of {@code encoded}, or throws {@link MalformedDataException}. */

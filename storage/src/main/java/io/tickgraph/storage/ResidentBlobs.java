@@ -41,6 +41,13 @@ public final class ResidentBlobs {
             return segment;
         }
 
+        /** Returns whether it has several users. */
+        public boolean isShared() {
+            synchronized (ResidentBlobs.this) {
+                return userCount > 1;
+            }
+        }
+
         /** Reads the whole copy. If it has changed, returns false and makes later users read the file again. */
         public boolean verifyContent() {
             var checksum = new CRC32C();

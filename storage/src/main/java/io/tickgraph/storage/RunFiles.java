@@ -1,6 +1,8 @@
 package io.tickgraph.storage;
 
 import io.tickgraph.api.Hashing;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The names and the identity of a run's files in a worker's data directory. */
 public final class RunFiles {
@@ -9,14 +11,23 @@ public final class RunFiles {
     public static final String CHECKPOINT_PREFIX = "checkpoint-";
     public static final String TEMPORARY_PREFIX = "temporary-";
 
+    private static final Pattern NAME_PREFIX = Pattern.compile("(\\d{1,9})-");
+
     private RunFiles() {}
 
     public static String getDirectory(long runId) {
         return RUNS_DIRECTORY + "/" + runId;
     }
 
-    public static String getCheckpointPath(long runId, int shard) {
-        return getDirectory(runId) + "/" + CHECKPOINT_PREFIX + shard;
+    /** Returns the start of the names of the files that a run writes while {@code firstValidGeneration} applies. */
+    public static String getNamePrefix(int firstValidGeneration) {
+        return firstValidGeneration == 0 ? "" : firstValidGeneration + "-";
+    }
+
+    /** Returns the argument of {@link #getNamePrefix} for which {@code fileName} was written. */
+    public static int parseGeneration(String fileName) {
+        Matcher matcher = NAME_PREFIX.matcher(fileName);
+        return matcher.lookingAt() ? Integer.parseInt(matcher.group(1)) : 0;
     }
 
     /** Returns the value that identifies the cluster and the run in every record and checkpoint. It is never 0. */

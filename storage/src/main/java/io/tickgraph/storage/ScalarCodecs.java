@@ -56,6 +56,11 @@ final class ScalarCodecs {
                 (output, value) -> value.writeTo(output),
                 input -> ByteRanges.wrapArray(input.readBytes()),
                 ByteRanges.wrapArray(new byte[0]));
+        registerCodec(
+                ShardSet.class,
+                (output, value) -> output.writeBytes(value.bytes),
+                input -> new ShardSet(input.readBytes()),
+                ShardSet.EMPTY);
         registerCodec(int[].class, BinaryOutput::writeInts, BinaryInput::readInts, new int[0]);
         registerCodec(long[].class, BinaryOutput::writeLongs, BinaryInput::readLongs, new long[0]);
         registerCodec(
@@ -97,11 +102,11 @@ final class ScalarCodecs {
         output.writeSigned(value.longValue());
     }
 
-    private static int readInt(BinaryInput input) {
+    static int readInt(BinaryInput input) {
         return (int) input.readSigned(Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
-    private static long readLong(BinaryInput input) {
+    static long readLong(BinaryInput input) {
         return input.readSigned(Long.MIN_VALUE, Long.MAX_VALUE);
     }
 }

@@ -29,7 +29,7 @@ class ReplicaFileFuzzTest {
         var segment = new ByteArrayOutputStream();
         for (int shard = 0; shard < RECORD_COUNT; shard++) {
             var header = new LogRecord.Header(shard, 0, LogPosition.INITIAL, new LogPosition(0, shard));
-            segment.write(LogRecord.allocateInputs(new long[] {1}, new int[] {0, 5, 9})
+            segment.write(LogRecord.allocateInputs(new long[] {1}, new int[] {1, 2}, new int[] {5, 9}, new long[0])
                     .finishRecord(RUN_KEY, header)
                     .bytes());
         }
@@ -44,7 +44,7 @@ class ReplicaFileFuzzTest {
     @Test
     void refusesEveryMutatedCheckpoint() throws IOException {
         var position = new LogPosition(3, 4);
-        var header = new CheckpointFile.Header(RUN_KEY, 0, position, 0, BatchSet.createEmpty(2), List.of());
+        var header = new CheckpointFile.Header(RUN_KEY, 0, position, 0, BatchSet.EMPTY, List.of());
         try (DiskFile file = new LocalDisk(directory).createFile("checkpoint")) {
             CheckpointFile.writeCheckpoint(DiskStreams.openOutput(file), header, output -> output.write(new byte[100]));
             CheckpointFile.sealFile(file);

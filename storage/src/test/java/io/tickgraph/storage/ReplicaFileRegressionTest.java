@@ -32,7 +32,7 @@ class ReplicaFileRegressionTest {
 
     private static byte[] encodeRecord(int shard) {
         var header = new LogRecord.Header(shard, 0, LogPosition.INITIAL, new LogPosition(0, 1));
-        return LogRecord.allocateInputs(new long[0], new int[2])
+        return LogRecord.allocateInputs(new long[0], new int[0], new int[0], new long[0])
                 .finishRecord(RUN_KEY, header)
                 .bytes();
     }

@@ -1,171 +1,275 @@
 package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.TransferListener;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.ArchiveStatus;
+import io.tickgraph.server.api.RestoreRequest;
+import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.archive.Archive;
+import io.tickgraph.server.archive.store.ArchiveUrl;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Exports, forks and output tables. */
-class ArchiveTest extends SystemTestBase {
+/** Archives in a directory. */
+class ArchiveTest extends ArchiveTestBase {
     @Test
-    void exportsAnyTickAfterLogTruncation() throws Exception {
-        TestRun run = startAuditRun(1, 3);
-        run.waitForLogTruncation();
-        cluster.destroyProcesses(List.of("worker-1"));
-        cluster.startProcesses(List.of("worker-1"));
-        assertExportMatches(run, 0);
-        assertExportMatches(run, 17);
-        assertRunContinues(run);
-        assertExportMatches(run, run.getCommittedTick());
-    }
+    void finishesForkOnClusterOfAnotherSize() throws Exception {
+        Path archive = createPath("archive");
+        Workload parentWorkload = createEpidemicWorkload();
+        cluster.createCluster(1, 3);
+        long parentId = submitDetached(parentWorkload);
+        waitForStatus(parentId, "tick 50", status -> status.verifiedTick() >= 50);
+        cluster.getClient().cancelRun(parentId);
+        // Without an override of the model, a fork has the results of a run from tick 0.
+        long forkId =
+                parseRunId(cluster.runCommand("fork", parentId, "--tick", 30, "--set=ticks=1500", "--name=study"));
+        waitForStatus(forkId, "a commit of the fork", status -> status.committedTick() > 30);
+        int pausedTick = cluster.getClient().setPaused(forkId, true).committedTick();
+        assertEquals(-1, cluster.getClient().getRun(forkId).getArchivedTick());
 
-    @Test
-    void exportsTickAgainAfterLossOfItsSnapshot() throws Exception {
-        TestRun run = startAuditRun(1, 3);
-        run.waitForLogTruncation();
-        assertExportMatches(run, 17);
-        List<BlobRef> shards = cluster.getClient().requestSnapshot(run.id(), 17).shards();
-        assertFalse(shards.isEmpty());
-        List<String> names = cluster.listProcesses();
-        cluster.killProcesses(names);
-        for (String name : names) {
-            for (BlobRef shard : shards) {
-                Files.deleteIfExists(
-                        cluster.getDataDirectory(name).resolve("store").resolve(BlobFiles.getPath(shard)));
-            }
+        cluster.runCommand("archive", forkId, "--to", directory.relativize(archive));
+
+        RunStatus archived = cluster.getClient().getRun(forkId);
+        assertEquals(List.of(pausedTick, pausedTick), List.of(archived.getArchivedTick(), archived.verifiedTick()));
+        assertRefused("holds another run: run " + forkId, "archive", parentId, "--to", archive);
+        assertRefused("holds another run", "run", parentWorkload.listArguments(), "--archive", archive);
+        assertRefused("is not empty", "archive", parentId, "--to", parentWorkload.graph());
+        assertRefused("Cannot use", "archive", parentId, "--to", parentWorkload.scenario());
+        Map<Path, FileTime> writeTimes = readWriteTimes(archive);
+        cluster.runCommand("archive", forkId, "--to", archive);
+        assertTrue(readWriteTimes(archive).entrySet().containsAll(writeTimes.entrySet()), "A file was written again");
+
+        replaceCluster(1, 2);
+
+        long runId = parseRunId(cluster.runCommand("restore", archive, "--archive", archive, "--request-id=requeued"));
+        RunStatus restored = cluster.getClient().getRun(runId);
+        assertTrue(restored.verifiedTick() >= pausedTick, restored::toString);
+        assertEquals(
+                List.of("study", archive.toString(), -1L),
+                List.of(restored.name(), restored.restoredFrom(), restored.parentRunId()));
+        assertEquals(runId, parseRunId(cluster.runCommand("restore", archive, "--request-id=requeued")));
+        cluster.runCommand("wait", runId);
+
+        Path reference = runReference(
+                parentWorkload.withOverrides("ticks=1500"),
+                "--export-tick=20",
+                "--export-tick=25",
+                "--export-tick=1500");
+        Path states = Files.createDirectory(createPath("states"));
+        for (Path state : Directories.listFiles(reference, "state-")) {
+            Files.move(state, states.resolve(state.getFileName()));
         }
-        cluster.startProcesses(names);
-        assertExportMatches(run, 17);
-        assertRunContinues(run);
+        assertSameResults(reference, runId);
+        assertSameState(states, runId, 25);
+        assertEquals(1500, cluster.getClient().getRun(runId).getArchivedTick());
+        assertDamageIsRefused(archive);
+        long completedId = parseRunId(cluster.runCommand("restore", archive));
+        assertEquals(RunState.COMPLETED, cluster.getClient().getRun(completedId).state());
+        assertSameResults(reference, completedId);
+
+        cluster.killProcesses(cluster.listProcesses());
+        assertSameResults(reference, archive);
+        for (int tick : List.of(20, 25, 1500)) {
+            assertSameState(states, archive, tick);
+        }
+        assertMatches("ticks 0..1500", cli.runCommand("verify", archive, "--graph", parentWorkload.graph()));
     }
 
     @Test
-    void recoversExportsAndForksFromAutomaticSnapshots() throws Exception {
-        TestRun run = startAuditRun(1, 5);
-        // A log that still starts at tick 0 is a complete replica.
-        run.waitForLogTruncation();
-        int snapshotCount = Math.max(3, run.listSnapshotTicks().size() + 1);
-        Polling.waitUntil("automatic snapshots", () -> run.listSnapshotTicks().size() >= snapshotCount);
-        // A snapshot of the committed tick would be loaded without a recomputation.
+    void continuesWithoutStoreAndRecoversFromIt() throws Exception {
+        Path volume = Files.createDirectory(createPath("volume"));
+        Path archive = Files.createSymbolicLink(createPath("archive"), volume);
+        Workload workload = createEpidemicWorkload();
+        cluster.createCluster(1, 2);
+        TestRun run = observeRun("" + submitDetached(workload, "--archive", archive, "--archive-interval=1"), workload);
+        waitForStatus(run.id(), "an archived tick", status -> status.getArchivedTick() > 20);
+        Polling.waitUntil(
+                "an archived snapshot",
+                () -> !openArchive(archive).run().listSnapshots().isEmpty());
+
+        redirectLink(archive, writeFile("file", ""));
+        RunStatus failing = waitForStatus(run.id(), "an outdated archive", status -> {
+            ArchiveStatus target = status.archives().getFirst();
+            return !target.error().isEmpty() && target.getAgeSeconds() >= 2;
+        });
         run.waitForProgress();
-        cluster.killProcesses(cluster.listWorkers());
-        int committedTick = run.waitForState(RunState.PAUSED).committedTick();
-        for (String worker : List.of("worker-1", "worker-2", "worker-3", "worker-4")) {
+        assertMatches("s old. The last update failed", cluster.runCommand("status", run.id()));
+        redirectLink(archive, volume);
+        waitForStatus(
+                run.id(),
+                "a later archived tick",
+                status -> status.getArchivedTick() > failing.committedTick()
+                        && status.archives().getFirst().error().isEmpty());
+
+        // Every copy of every snapshot, output part and graph file is lost, including those of the coordinator.
+        cluster.killProcesses(cluster.listProcesses());
+        List<BlobRef> snapshotShards =
+                openArchive(archive).run().listSnapshots().getLast().shards();
+        for (String worker : cluster.listWorkers()) {
             cluster.deleteDisk(worker);
         }
-        // Migrations can give worker-5 a replica of every shard. It keeps those of all other shards.
-        Files.deleteIfExists(run.getReplicaDirectory("worker-5").resolve("checkpoint-0"));
-        cluster.startProcesses(List.of("worker-5"));
-        assertEquals(committedTick, run.waitForPause("current replica").committedTick());
-        cluster.startProcesses(List.of("worker-1", "worker-2"));
-        run.waitForProgress();
-        assertTrue(
-                cluster.getClient().requestSnapshot(run.id(), committedTick).ready(),
-                "No recovery recomputed committedTick=" + committedTick);
-        assertTrue(run.getEvents("pause").stream().anyMatch(event -> event.fromTick() == committedTick));
-        int snapshotTick = run.listSnapshotTicks().get(1);
-        assertTrue(cluster.getClient().requestSnapshot(run.id(), snapshotTick).ready());
-        int baseTick =
-                cluster.getClient().requestSnapshot(run.id(), snapshotTick + 5).recomputedTick();
-        assertTrue(baseTick >= snapshotTick, "baseTick=" + baseTick + ", snapshotTick=" + snapshotTick);
-        cancelAndCheckRun(run);
-        assertExportMatches(run, snapshotTick);
-        assertExportMatches(run, snapshotTick + 5);
-        assertRunContinues(observeRun(cluster.runCommand("fork", run.id(), "--tick", snapshotTick), run.workload()));
-    }
-
-    @Test
-    void keepsAdjacentSnapshotTicks() throws Exception {
-        cluster.createCluster(1, 3);
-        List<Integer> ticks = List.of(0, 20, 21, 22, 23, 24, 25, 26, 39);
-        TestRun run = submitRun(createRealisticWorkload().withOverrides("ticks=40", "snapshot_ticks=" + ticks));
-        run.waitForState(RunState.COMPLETED);
-        for (int tick : ticks) {
-            assertTrue(cluster.getClient().requestSnapshot(run.id(), tick).ready(), "tick=" + tick);
+        GraphManifest graph = GraphDirectory.readManifest(workload.graph());
+        Path coordinatorStore = cluster.getDataDirectory("coordinator-1").resolve("store");
+        for (Path file : Directories.listFiles(coordinatorStore.resolve("blobs"), "")) {
+            if (isSnapshotShard(file)
+                    || graph.shards().stream().anyMatch(shard -> file.toString().contains(shard.sha256()))) {
+                Files.delete(file);
+            }
         }
-        assertExportMatches(run, 25);
-    }
-
-    /** The scenario has a threshold trigger, so the global values must survive the restart too. */
-    @Test
-    void writesEachOutputRowOnceUnderFaults() throws Exception {
-        cluster.createCluster(1, 4);
-        TestRun run =
-                submitRun(createRealisticWorkload().withOverrides(UNREACHABLE_TICK_COUNT, "snapshot_ticks=[100]"));
-        run.waitForTick(150);
-        cluster.destroyProcesses(List.of(run.getShards().getFirst().worker()));
-        run.waitForProgress();
-        cluster.killProcesses(
-                cluster.listProcesses().stream().filter(cluster::isRunning).toList());
-        cluster.startProcesses(List.of());
+        cluster.startProcesses(cluster.listProcesses());
         Path results = assertRunContinues(run);
-        assertTrue(Files.readAllLines(results.resolve("transitions.csv")).size() > 5000);
-
-        cluster.destroyProcesses(List.of("worker-1", "worker-2"));
-        assertSameTables(results, downloadResults(run));
-        assertExportMatches(run, 100);
-
-        // With every copy of the output parts and of the snapshot lost, both are recomputed.
-        cluster.destroyProcesses(List.of("worker-3", "worker-4"));
-        cluster.startProcesses(List.of());
-        assertSameTables(results, downloadResults(run));
-        assertExportMatches(run, 100);
+        assertMatches("Fetched \\d+ files from", cluster.readLog("coordinator-1"));
+        Path workerStore = cluster.getDataDirectory("worker-1").resolve("store");
+        Polling.waitUntil(
+                "the archive's snapshot on worker-1",
+                () -> snapshotShards.stream()
+                        .allMatch(shard -> Files.exists(workerStore.resolve(BlobFiles.getPath(shard)))));
+        waitForStatus(
+                run.id(),
+                "the last update",
+                status ->
+                        !status.archives().getFirst().pending() && status.getArchivedTick() == status.committedTick());
+        assertSameResults(results, archive);
     }
 
     @Test
-    void forkUnderFaultsMatchesRunWithSameChangeFromTickZero() throws Exception {
-        cluster.createCluster(1, 4);
-        TestRun parent = submitRun(createRealisticWorkload().withOverrides("ticks=100"));
-        parent.waitForState(RunState.COMPLETED);
-        String closure = "model.interventions.2={type=\"closure\",layers=[\"school\"],start=61}";
-        String forkId = cluster.runCommand(
-                "fork", parent.id(), "--tick", 60, "--set", closure, "--set", UNREACHABLE_TICK_COUNT);
-        cluster.killProcesses(List.of("coordinator-1", "worker-1"));
-        cluster.startProcesses(List.of());
+    void continuesRunsOfFirstRelease() throws Exception {
+        Path fixture = startFixture(CompatibilityTest.FIXTURE_DIRECTORY.resolve("cluster-0.1.0.zip"));
+        Path parentArchive = createPath("parent-archive");
+        Path forkArchive = createPath("fork-archive");
+        cluster.getClient().cancelRun(2);
+        cluster.runCommand("archive", 1, "--to", parentArchive);
+        cluster.runCommand("archive", 2, "--to", forkArchive);
+        Path parentResults = createPath("results");
+        cluster.runCommand("results", 1, "--output", parentResults);
+        assertSameResults(parentResults, parentArchive);
 
-        TestRun fork = observeRun(forkId, parent.workload().withOverrides(closure, UNREACHABLE_TICK_COUNT));
-        fork.waitForTick(100);
-        cluster.destroyProcesses(List.of(fork.getShards().getFirst().worker()));
-        assertNotEquals(
-                cluster.getClient().getTicks(parent.id(), 100, 100).getFirst().digest(),
-                cluster.getClient().getTicks(fork.id(), 100, 100).getFirst().digest());
-        cluster.runCommand("delete", parent.id());
-        assertRunContinues(fork);
-        assertExportMatches(fork, 80);
-        cluster.runCommand("verify", fork.id(), "--graph", fork.workload().graph());
+        replaceCluster(1, 1);
+        long forkId = parseRunId(cluster.runCommand("restore", forkArchive));
+        int archivedTick = readArchive(forkArchive).committedTick();
+        waitForStatus(forkId, "a commit after tick " + archivedTick, status -> status.committedTick() > archivedTick);
+        cluster.getClient().cancelRun(forkId);
+
+        Path forkResults = createPath("results");
+        cluster.runCommand("results", forkId, "--output", forkResults);
+        assertMatches("transitions.csv", cli.runCommand("verify", forkResults, "--graph", fixture.resolve("graph")));
     }
 
-    @Test
-    void refusesForkThatChangesColumnsOfAnyAncestor() throws Exception {
+    static List<Path> listStoredArchives() throws IOException {
+        return Directories.listFiles(CompatibilityTest.FIXTURE_DIRECTORY, "archive-");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listStoredArchives")
+    void opensStoredArchive(Path zipFile) throws Exception {
+        Path fixture = extractFixture(zipFile);
+        Path archive = fixture.resolve("archive");
+        assertSameResults(fixture.resolve("results"), archive);
+        assertSameState(fixture, archive, 20);
+
         cluster.createCluster(1, 1);
-        String table = "model.outputs.counts=[{name=\"cases\",counters=[\"new_H\"],by=[\"%s\"]}]";
-        TestRun parent = submitRun(createRealisticWorkload().withOverrides("ticks=10", table.formatted("region")));
-        parent.waitForState(RunState.COMPLETED);
-        String childId = cluster.runCommand("fork", parent.id(), "--tick", 3, "--set", "model.outputs.counts=[]")
-                .strip();
-        cluster.runCommand("wait", childId);
+        assertSameResults(fixture.resolve("results"), parseRunId(cluster.runCommand("restore", archive)));
+    }
 
-        for (Object runId : List.of(parent.id(), childId)) {
-            assertMatches(
-                    "columns of the output table 'cases'",
-                    cluster.startCommand("fork", runId, "--tick", 6, "--set", table.formatted("age"))
-                            .waitForExit(2)
-                            .stderr());
+    @Test
+    void archivesLocalRunOfModelJar() throws Exception {
+        Path archive = createPath("archive");
+        Path example = Cli.REPOSITORY.resolve("examples/custom-model");
+        Path jar = ModelJars.buildJar(
+                example.resolve("src/main/java/org/example/adoption/AdoptionModel.java"), createPath("classes"));
+        Workload workload = new Workload(
+                example.resolve("scenario.toml"),
+                generateGraph(500, 2),
+                List.of("model.jar=" + jar, "model.name=org.example.adoption.AdoptionModel", "ticks=12"));
+        Path results = createPath("results");
+
+        cli.runCommand("run", workload.listArguments(), "--output", results, "--archive", archive);
+
+        Files.delete(jar);
+        assertSameResults(results, archive);
+        assertMatches(
+                "--execute-jar",
+                cli.startCommand("verify", archive, "--graph", workload.graph())
+                        .waitForExit(2)
+                        .stderr());
+        assertMatches(
+                "--execute-jar",
+                cli.startCommand("export", archive, "--tick=3", "--output=state.csv")
+                        .waitForExit(2)
+                        .stderr());
+        assertMatches("ticks 0..12", cli.runCommand("verify", archive, "--graph", workload.graph(), "--execute-jar"));
+    }
+
+    private static Archive openArchive(Path archive) throws IOException {
+        return Archive.openLatest(new ArchiveUrl(archive.toString()));
+    }
+
+    private void redirectLink(Path link, Path target) throws IOException {
+        Files.move(Files.createSymbolicLink(createPath("link"), target), link, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static boolean isSnapshotShard(Path file) throws IOException {
+        try (InputStream content = Files.newInputStream(file)) {
+            return new String(content.readNBytes(16), StandardCharsets.ISO_8859_1).contains("TGCP");
         }
     }
 
-    private Workload createRealisticWorkload() throws Exception {
-        return loadExample("realistic", generateGraph(3000, 8, "--profile", "regional", "--weighted"))
-                .withOverrides(
-                        "model.interventions.1.threshold={counters=\"H\",on=8,off=3}",
-                        "model.outputs.counts=[{by=[\"region\"]}]");
+    private void assertRefused(String expectedError, Object... arguments) throws Exception {
+        assertMatches(
+                expectedError, cluster.startCommand(arguments).waitForExit(2).stderr());
+    }
+
+    /** Changes the last byte of each file in turn, and then removes each. */
+    private void assertDamageIsRefused(Path archive) throws Exception {
+        for (Path file : readWriteTimes(archive).keySet()) {
+            byte[] content = Files.readAllBytes(file);
+            byte[] damaged = content.clone();
+            damaged[damaged.length - 1] ^= 1;
+            Files.write(file, damaged);
+            assertRestorationFails(archive, file.toString());
+            Files.delete(file);
+            assertRestorationFails(
+                    archive, file.toString().contains("/manifests/") ? "has no manifest" : file + " is missing");
+            Files.write(file, content);
+        }
+        assertEquals(1, cluster.getClient().listRuns().size());
+    }
+
+    private void assertRestorationFails(Path archive, String expectedError) {
+        var request = new RestoreRequest("damaged", archive.toString(), false, null, null, null, null);
+        InvalidInputException refusal = assertThrows(
+                InvalidInputException.class, () -> cluster.getClient().restoreRun(request, TransferListener.NONE));
+        assertMatches(Pattern.quote(expectedError), String.valueOf(refusal.getMessage()));
+    }
+
+    private static Map<Path, FileTime> readWriteTimes(Path archive) throws IOException {
+        var timesByFile = new TreeMap<Path, FileTime>();
+        for (Path file : Directories.listTree(archive)) {
+            if (Files.isRegularFile(file)) {
+                timesByFile.put(file, Files.getLastModifiedTime(file));
+            }
+        }
+        return timesByFile;
     }
 }

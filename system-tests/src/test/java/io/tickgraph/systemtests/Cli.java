@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
@@ -19,6 +21,7 @@ final class Cli implements AutoCloseable {
 
     private final Path directory;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
+    private final Map<String, String> environment = new HashMap<>();
 
     /** Except for {@code reference}, the processes of a test are too short-lived to benefit from the C2 compiler. */
     private String javaOptions = "-XX:TieredStopAtLevel=1";
@@ -47,6 +50,11 @@ final class Cli implements AutoCloseable {
         javaOptions += " " + option;
     }
 
+    /** Applies to the commands and processes that start later. */
+    void addEnvironment(Map<String, String> variables) {
+        environment.putAll(variables);
+    }
+
     /** Runs a command that must succeed, and returns its stdout. */
     String runCommand(Object... arguments) throws Exception {
         return startCommand(arguments).waitForExit(0).stdout();
@@ -65,7 +73,8 @@ final class Cli implements AutoCloseable {
                 .directory(directory.toFile())
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile());
-        builder.environment().remove("TICKGRAPH_CLUSTER");
+        builder.environment().keySet().removeIf(key -> key.equals("TICKGRAPH_CLUSTER") || key.startsWith("AWS_"));
+        builder.environment().putAll(environment);
         builder.environment().put("TICKGRAPH_NO_BUILD", "1");
         String compilerOptions = command.get(1).equals("reference") ? "" : javaOptions;
         builder.environment().put("TICKGRAPH_JAVA_OPTIONS", compilerOptions + " -Djava.io.tmpdir=" + directory);

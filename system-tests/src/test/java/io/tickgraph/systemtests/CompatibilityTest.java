@@ -3,8 +3,9 @@ package io.tickgraph.systemtests;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunState;
-import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,8 +47,7 @@ class CompatibilityTest extends SystemTestBase {
         assertRunCompletes(parent);
         assertExportMatches(parent, FORK_TICK);
 
-        assertReplaysStoredLog(fork, FORK_TICK + 1, storedTick);
-        assertNoRecomputation(fixture);
+        assertReplacesStoredReplicas(fork);
     }
 
     @ParameterizedTest
@@ -66,6 +66,7 @@ class CompatibilityTest extends SystemTestBase {
             if (run.kind() == StoredRun.Kind.COMPLETED) {
                 cluster.runCommand("verify", run.id(), "--graph", fixture.resolve(run.graph()));
                 cli.runCommand("verify", results, "--graph", fixture.resolve(run.graph()), "--execute-jar");
+                assertForkContinuesSnapshot(run);
             }
         }
         List<RunStatus> runs = cluster.getClient().listRuns();
@@ -87,31 +88,49 @@ class CompatibilityTest extends SystemTestBase {
             assertTrue(run.getCommittedTick() >= stored.tick());
             cluster.runCommand("resume", run.id());
             assertRunContinues(run);
-            assertReplaysStoredLog(run, 1, stored.tick());
+            assertReplacesStoredReplicas(run);
         }
-        assertNoRecomputation(fixture);
     }
 
-    /** Requires that each shard restored a checkpoint after {@code minTick} and replayed stored log records. */
-    private static void assertReplaysStoredLog(TestRun run, int minTick, int storedTick) throws IOException {
+    /** The counter tables of a stored run have no rows of zeros, so {@code verify} computes them from its stored scenario. */
+    @Override
+    void assertExpectedTables(Workload workload, Path reference, Path results) throws Exception {
+        assertEquals(-1, Files.mismatch(reference.resolve("ticks.csv"), results.resolve("ticks.csv")));
+        String report = cli.runCommand("verify", results, "--graph", workload.graph(), "--execute-jar");
+        for (Path table : Directories.listFiles(reference, "")) {
+            String name = String.valueOf(table.getFileName());
+            assertTrue(!name.endsWith(".csv") || report.contains(name), () -> name + " is missing in: " + report);
+        }
+    }
+
+    /** An unchanged fork starts from the snapshot that the earlier release stored, and so decodes its state and batches. */
+    private void assertForkContinuesSnapshot(StoredRun parent) throws Exception {
+        ClusterClient client = cluster.getClient();
+        int finalTick = client.getRun(parent.id()).finalTick();
+        if (parent.tick() < finalTick) {
+            long forkId = client.forkRun(
+                            "fork of " + parent.id(), parent.id(), parent.tick(), List.of(), RunLabels.NONE)
+                    .runId();
+            RunStatus fork = Polling.waitUntil(
+                    "the end of the fork",
+                    () -> client.getRun(forkId),
+                    run -> run.state().isTerminal());
+            assertEquals(RunState.COMPLETED, fork.state(), fork.reason());
+            assertEquals(
+                    client.getTicks(parent.id(), finalTick, finalTick)
+                            .getFirst()
+                            .digest(),
+                    client.getTicks(forkId, finalTick, finalTick).getFirst().digest());
+        }
+    }
+
+    /** The logs and checkpoints of the earlier release are deleted without being read, so they count as no damage. */
+    private static void assertReplacesStoredReplicas(TestRun run) throws IOException {
         assertEquals(List.of(), run.getEvents("corruption"));
-        assertEquals(
-                run.getStatus().shardCount(),
-                run.getEvents("replay").stream()
-                        .filter(event -> event.fromTick() > minTick && event.fromTick() <= storedTick)
-                        .map(EventStatus::shard)
-                        .distinct()
-                        .count(),
-                "Shards of run " + run.id() + " that replayed the stored log");
-    }
-
-    /** Unreadable files would be recomputed with the same results, by an internal run that takes a run id. */
-    private void assertNoRecomputation(Path fixture) throws Exception {
-        long lastRunId = cluster.getClient().listRuns().stream()
-                .mapToLong(RunStatus::runId)
-                .max()
-                .orElseThrow();
-        assertEquals(lastRunId + 1, submitRun(getBaseWorkload(fixture)).id());
+        assertEquals(List.of(), run.getEvents("divergence"));
+        assertTrue(
+                run.getEvents("pause").stream().anyMatch(event -> event.detail().startsWith("An upgrade")),
+                "Run " + run.id() + " has no event of its recomputation");
     }
 
     private static Workload getBaseWorkload(Path fixture) {

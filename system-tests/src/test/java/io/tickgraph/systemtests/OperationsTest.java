@@ -32,6 +32,9 @@ class OperationsTest extends SystemTestBase {
             }
             cluster.destroyProcesses(List.of(worker));
         }
+        Polling.waitUntil(
+                "the state of the stopped workers",
+                () -> cluster.runCommand("status").contains("drained, unreachable"));
         assertRunContinues(run);
         assertExportMatches(completed, 20);
         assertExportMatches(completed, 10);

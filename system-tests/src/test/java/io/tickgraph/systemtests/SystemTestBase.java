@@ -194,9 +194,14 @@ abstract class SystemTestBase {
     private Path assertMatchesReference(TestRun run, Workload workload) throws Exception {
         Path reference = runReference(workload);
         Path results = downloadResults(run);
-        assertSameTables(reference, results);
+        assertExpectedTables(workload, reference, results);
         assertValidHistory(run, reference);
         return results;
+    }
+
+    /** {@code reference} has the results of {@code workload} as a new run. */
+    void assertExpectedTables(Workload workload, Path reference, Path results) throws Exception {
+        assertSameTables(reference, results);
     }
 
     final void assertExportMatches(TestRun run, int tick) throws Exception {

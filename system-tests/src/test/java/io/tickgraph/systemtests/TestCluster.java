@@ -6,6 +6,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.cluster.LocalCluster;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.config.PortBlock;
 import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
@@ -32,6 +33,7 @@ final class TestCluster {
     private final Cli cli;
     private final Path directory;
     private @Nullable ClusterClient client;
+    private List<String> clientApiUrls = List.of();
     private @Nullable ServerSocket portGuard;
     private final HttpClient httpClient = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -52,7 +54,6 @@ final class TestCluster {
                 "--worker-threads",
                 2,
                 List.of(options));
-        client = new ClusterClient(readClusterFile(), Polling.TIMEOUT);
     }
 
     /** Makes a stopped cluster accept the data directories of cluster {@code clusterId}, with its own credentials. */
@@ -269,12 +270,25 @@ final class TestCluster {
                 .filter(handle -> handle.info().commandLine().orElse("").contains(process.dataDirectory()));
     }
 
-    /** Afterwards holds the guard port of the cluster's block, so that no other test takes the ports of killed processes. */
     private void runStartCommand(Object... options) throws Exception {
-        releasePortGuard();
         cli.runCommand(Stream.concat(Stream.of("cluster", "start", "--directory", directory), Arrays.stream(options))
                 .toArray());
-        int guardPort = URI.create(readClusterFile().apiUrls().getFirst()).getPort() - 1;
+        ClusterFile clusterFile = readClusterFile();
+        if (!clusterFile.apiUrls().equals(clientApiUrls)) {
+            if (client != null) {
+                client.close();
+            }
+            client = new ClusterClient(clusterFile, Polling.TIMEOUT);
+            clientApiUrls = clusterFile.apiUrls();
+            bindPortGuard();
+        }
+    }
+
+    /** Holds the last port of the cluster's block until the test ends, so that no other test takes the ports of stopped processes. */
+    private void bindPortGuard() throws Exception {
+        releasePortGuard();
+        int guardPort =
+                PortBlock.computeLastPort(URI.create(clientApiUrls.getFirst()).getPort());
         Polling.waitUntil("port " + guardPort + " to be free", () -> {
             try {
                 portGuard = new ServerSocket(guardPort, 1, InetAddress.getLoopbackAddress());

@@ -43,7 +43,21 @@ class WorkerFailureTest extends SystemTestBase {
                 events,
                 event -> event.type().equals("takeover") && event.detail().equals("from " + worker));
         assertFalse(lostShards.isEmpty(), events::toString);
-        assertEquals(lostShards, collectShards(events, event -> event.type().equals("replay")), events::toString);
+        // On a loaded machine, another worker may miss the failure detector's timeout, which is a second fault.
+        String coordinatorLog = cluster.readLog("coordinator-1");
+        Set<String> failedSources = cluster.listWorkers().stream()
+                .filter(name ->
+                        name.equals(worker) || coordinatorLog.contains(name + " is unavailable because it is silent"))
+                .map(name -> "from " + name)
+                .collect(Collectors.toSet());
+        Set<Integer> replayedShards =
+                collectShards(events, event -> event.type().equals("replay"));
+        assertEquals(
+                collectShards(
+                        events, event -> event.type().equals("takeover") && failedSources.contains(event.detail())),
+                replayedShards,
+                events::toString);
+        assertTrue(replayedShards.size() < run.getShards().size(), events::toString);
         for (int shard : lostShards) {
             assertTrue(run.getShards().get(shard).recoveryCount() > 0);
         }

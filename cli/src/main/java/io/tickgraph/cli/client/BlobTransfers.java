@@ -127,7 +127,7 @@ final class BlobTransfers {
     }
 
     /** Rethrows the first failure after interrupting the other tasks. */
-    private static void runConcurrently(int taskCount, IntFunction<Callable<Integer>> createTask) throws IOException {
+    static void runConcurrently(int taskCount, IntFunction<Callable<Integer>> createTask) throws IOException {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             var completions = new ExecutorCompletionService<Integer>(executor);
@@ -145,7 +145,7 @@ final class BlobTransfers {
         }
     }
 
-    private static final class TransferProgress {
+    static final class TransferProgress {
         private final long totalBytes;
         private final TransferListener listener;
         private long transferredBytes;

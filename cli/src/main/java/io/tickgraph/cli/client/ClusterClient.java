@@ -14,6 +14,7 @@ import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.ScenarioSource;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.CommittedTick;
@@ -23,12 +24,15 @@ import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.PriorityRequest;
 import io.tickgraph.server.api.Readiness;
+import io.tickgraph.server.api.RestoreRequest;
+import io.tickgraph.server.api.RestoreStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
 import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
 import io.tickgraph.server.api.SnapshotStatus;
+import io.tickgraph.server.api.VerificationStatus;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
@@ -62,7 +66,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A run id denotes the run whose status this client got first under that id. If a restored cluster has given the id
  * to another run, every method throws instead of reading or changing that run.
  */
-public final class ClusterClient implements AutoCloseable {
+public final class ClusterClient implements RunSource, AutoCloseable {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
     /** The JDK gives "?" for a user id without an account, as in many containers. */
@@ -161,7 +165,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Like {@link #getGraphManifest}, for a graph that is known to exist. A graph id determines its manifest. */
-    synchronized GraphManifest getCachedManifest(String graphId) throws IOException {
+    @Override
+    public synchronized GraphManifest getCachedManifest(String graphId) throws IOException {
         GraphManifest manifest = cachedManifest;
         if (manifest == null || !manifest.graphId().equals(graphId)) {
             manifest = getGraphManifest(graphId);
@@ -184,6 +189,18 @@ public final class ClusterClient implements AutoCloseable {
     public RunStatus submitRun(
             String requestId, String graphId, Scenario scenario, boolean vertexIdsChecked, RunLabels labels)
             throws IOException {
+        return submitRun(requestId, graphId, scenario, vertexIdsChecked, labels, null);
+    }
+
+    /** The run is written to {@code archive}, unless that is null. */
+    public RunStatus submitRun(
+            String requestId,
+            String graphId,
+            Scenario scenario,
+            boolean vertexIdsChecked,
+            RunLabels labels,
+            @Nullable ArchiveRequest archive)
+            throws IOException {
         return sendScenario(
                 RUNS_PATH,
                 scenario,
@@ -200,7 +217,8 @@ public final class ClusterClient implements AutoCloseable {
                         labels.owner(),
                         labels.priority().formatName(),
                         labels.source().name(),
-                        labels.source().overrides()));
+                        labels.source().overrides(),
+                        archive));
     }
 
     /**
@@ -238,13 +256,43 @@ public final class ClusterClient implements AutoCloseable {
                         labels.source().name().isEmpty()
                                 ? null
                                 : labels.source().name(),
-                        labels.source().overrides()));
+                        labels.source().overrides(),
+                        null));
+    }
+
+    /** Starts an update of the run's archive, which has ended once the archive is no longer pending in the run's status. */
+    public RunStatus requestArchive(long runId, ArchiveRequest request) throws IOException {
+        BodyPublisher body = BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(request));
+        return checkSubmission(
+                runId, Endpoint.parseJson(sendFenced("POST", getRunPath(runId, "/archives"), body), RunStatus.class));
+    }
+
+    /** Ends the updates of the run's archive at {@code url}. */
+    public void detachArchive(long runId, String url) throws IOException {
+        sendFenced("DELETE", getRunPath(runId, "/archives?url=" + encodeSegment(url)), BodyPublishers.noBody());
+    }
+
+    /** Creates a run from an archive, or returns the run that has the request's id. */
+    public RunStatus restoreRun(RestoreRequest request, TransferListener listener) throws IOException {
+        BodyPublisher body = BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(request));
+        while (true) {
+            RestoreStatus status =
+                    Endpoint.parseJson(sendFenced("POST", "/api/v1/restorations", body), RestoreStatus.class);
+            RunStatus run = status.run();
+            if (run != null) {
+                return checkSubmission(run.runId(), run);
+            }
+            if (status.totalBytes() > 0) {
+                listener.reportProgress(status.copiedBytes(), status.totalBytes());
+            }
+        }
     }
 
     public List<RunStatus> listRuns() throws IOException {
         return List.of(getJson(RUNS_PATH, RunStatus[].class));
     }
 
+    @Override
     public RunStatus getRun(long runId) throws IOException {
         return checkSubmission(runId, getJson(RUNS_PATH + "/" + runId, RunStatus.class));
     }
@@ -283,6 +331,7 @@ public final class ClusterClient implements AutoCloseable {
         return status;
     }
 
+    @Override
     public RunInputs getInputs(long runId) throws IOException {
         if (!submissionTimesByRunId.containsKey(runId)) {
             getRun(runId); // The caller's later requests must concern the run that has these inputs.
@@ -291,11 +340,12 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Returns the encoded schema of {@code tick}. If the run has none, the coordinator executes its jar. */
-    byte[] getResultSchema(long runId, int tick) throws IOException {
+    @Override
+    public byte[] getResultSchema(long runId, int tick) throws IOException {
         return sendRequest("GET", getRunPath(runId, "/result-schema?tick=" + tick));
     }
 
-    /** Returns the committed ticks in {@code fromTick..toTick} inclusive. */
+    @Override
     public List<CommittedTick> getTicks(long runId, int fromTick, int toTick) throws IOException {
         return List.of(getJson(getRunPath(runId, "/ticks?from=" + fromTick + "&to=" + toTick), CommittedTick[].class));
     }
@@ -341,7 +391,13 @@ public final class ClusterClient implements AutoCloseable {
         sendRequest("DELETE", getRunPath(runId, "?" + USER_PARAMETER));
     }
 
-    /** Starts the recomputation of a snapshot if necessary. The caller repeats the call until the result is ready. */
+    @Override
+    public VerificationStatus requestVerification(long runId, int tick) throws IOException {
+        return Endpoint.parseJson(
+                sendRequest("POST", getRunPath(runId, "/verification/" + tick)), VerificationStatus.class);
+    }
+
+    @Override
     public SnapshotStatus requestSnapshot(long runId, int tick) throws IOException {
         SnapshotStatus snapshot =
                 Endpoint.parseJson(sendRequest("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
@@ -349,19 +405,20 @@ public final class ClusterClient implements AutoCloseable {
         return snapshot;
     }
 
+    @Override
     public OutputStatus getOutputs(long runId) throws IOException {
         OutputStatus outputs = getJson(getRunPath(runId, "/outputs"), OutputStatus.class);
         failOverIfDelayed(outputs.reason());
         return outputs;
     }
 
-    /** Stores each of {@code blobRefs} in {@code directory}, in a file named by its SHA-256. */
-    void downloadBlobs(List<BlobRef> blobRefs, Path directory, TransferListener listener) throws IOException {
+    @Override
+    public void downloadBlobs(List<BlobRef> blobRefs, Path directory, TransferListener listener) throws IOException {
         blobs.downloadAll(blobRefs, directory, listener);
     }
 
-    /** Returns the model jar of {@code segment}; empty for a built-in model. */
-    byte[] downloadModelJar(RunInputs.Segment segment) throws IOException {
+    @Override
+    public byte[] downloadModelJar(RunInputs.Segment segment) throws IOException {
         return segment.modelJar() == null ? new byte[0] : blobs.downloadBytes(segment.modelJar());
     }
 

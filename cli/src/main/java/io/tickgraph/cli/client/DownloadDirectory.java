@@ -14,13 +14,13 @@ import org.apache.commons.io.file.PathUtils;
 final class DownloadDirectory implements AutoCloseable {
     private static final int READ_BUFFER_BYTES = 64 << 10;
 
-    private final ClusterClient client;
+    private final RunSource source;
     private final TransferListener listener;
     private final Path directory;
     private final Thread shutdownHook;
 
-    DownloadDirectory(ClusterClient client, Path parentDirectory, TransferListener listener) throws IOException {
-        this.client = client;
+    DownloadDirectory(RunSource source, Path parentDirectory, TransferListener listener) throws IOException {
+        this.source = source;
         this.listener = listener;
         directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), ".download-");
         shutdownHook = new Thread(() -> FileUtils.deleteQuietly(directory.toFile()), "delete-downloads");
@@ -29,7 +29,7 @@ final class DownloadDirectory implements AutoCloseable {
 
     /** Throws {@link MissingBlobException} if a blob has no live holder. */
     void downloadBlobs(List<BlobRef> blobs) throws IOException {
-        client.downloadBlobs(blobs, directory, listener);
+        source.downloadBlobs(blobs, directory, listener);
     }
 
     /** Returns false if a blob has no live holder. */

@@ -4,7 +4,7 @@ import io.tickgraph.api.ResultSchema;
 import io.tickgraph.engine.results.OutputParts;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultTasks;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
@@ -31,7 +31,7 @@ final class OutputDownload {
     /** Storing the last rows of an ended run usually takes less. */
     private static final Duration SEALING_NOTICE_DELAY = Duration.ofSeconds(10);
 
-    private final ClusterClient client;
+    private final RunSource source;
     private final long runId;
     private final OutputTables tables;
     private final IntFunction<ResultSchema> schemasByTick;
@@ -47,17 +47,17 @@ final class OutputDownload {
 
     /** Checked before the first ticks are appended. */
     interface Precondition {
-        void checkParts(List<Archive.OutputPart> requiredParts, int lastTick) throws IOException;
+        void checkParts(List<Artifacts.OutputPart> requiredParts, int lastTick) throws IOException;
     }
 
     OutputDownload(
-            ClusterClient client,
+            RunSource source,
             long runId,
             OutputTables tables,
             IntFunction<ResultSchema> schemasByTick,
             Path temporaryDirectory,
             TransferListener listener) {
-        this.client = client;
+        this.source = source;
         this.runId = runId;
         this.tables = tables;
         this.schemasByTick = schemasByTick;
@@ -74,7 +74,7 @@ final class OutputDownload {
         long startNanos = System.nanoTime();
         Set<String> reportedReasons = new HashSet<>();
         while (true) {
-            OutputStatus outputs = client.getOutputs(runId);
+            OutputStatus outputs = source.getOutputs(runId);
             String reason = outputs.reason();
             // The last rows of an ended run may wait for disk space or a recomputation, which must not withhold the
             // earlier ones.
@@ -84,7 +84,7 @@ final class OutputDownload {
                 if (outputs.ready() && lastOutputTick < lastTick) {
                     checkNotSuspect(lastTick);
                 }
-                List<Archive.OutputPart> parts = selectParts(outputs.parts(), lastOutputTick);
+                List<Artifacts.OutputPart> parts = selectParts(outputs.parts(), lastOutputTick);
                 try {
                     if (nextTick == 0) {
                         precondition.checkParts(parts, lastOutputTick);
@@ -124,7 +124,7 @@ final class OutputDownload {
 
     /** The outputs end before a tick that has become suspect since the caller read the run's status. */
     private void checkNotSuspect(int lastTick) throws IOException {
-        RunStatus status = client.getRun(runId);
+        RunStatus status = source.getRun(runId);
         if (status.hasSuspectTicks() && status.firstSuspectTick() <= lastTick) {
             throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
                     + " could not be reproduced. Repeat the command to write the earlier ticks. " + status.reason());
@@ -136,27 +136,27 @@ final class OutputDownload {
                 && !tables.listRequiredTables(firstTick, lastTick).isEmpty();
     }
 
-    private List<Archive.OutputPart> selectParts(List<Archive.OutputPart> parts, int lastTick) {
+    private List<Artifacts.OutputPart> selectParts(List<Artifacts.OutputPart> parts, int lastTick) {
         return parts.stream()
                 .filter(part -> part.lastTick() >= nextTick && part.firstTick() <= lastTick)
                 .filter(part -> {
                     Set<String> names = tables.listRequiredTables(part.firstTick(), part.lastTick());
-                    return part.tableName().equals(Archive.OutputPart.ALL_TABLES)
+                    return part.tableName().equals(Artifacts.OutputPart.ALL_TABLES)
                             ? !names.isEmpty()
                             : names.contains(part.tableName());
                 })
                 .toList();
     }
 
-    private void appendParts(List<Archive.OutputPart> requiredParts, int lastTick) throws IOException {
-        List<List<Archive.OutputPart>> batches = PartBatch.groupParts(requiredParts);
+    private void appendParts(List<Artifacts.OutputPart> requiredParts, int lastTick) throws IOException {
+        List<List<Artifacts.OutputPart>> batches = PartBatch.groupParts(requiredParts);
         setRemainingBytes(PartBatch.sumBytes(requiredParts));
         Deque<Future<PartBatch>> downloads = new ArrayDeque<>();
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             for (int index = 0; index < batches.size(); index++) {
                 while (downloads.size() <= PREFETCHED_BATCH_COUNT && index + downloads.size() < batches.size()) {
-                    List<Archive.OutputPart> next = batches.get(index + downloads.size());
+                    List<Artifacts.OutputPart> next = batches.get(index + downloads.size());
                     downloads.add(executor.submit(() -> downloadBatch(next)));
                 }
                 try (PartBatch batch = ResultTasks.awaitResult(downloads.element())) {
@@ -176,10 +176,10 @@ final class OutputDownload {
         }
     }
 
-    private PartBatch downloadBatch(List<Archive.OutputPart> parts) throws IOException {
+    private PartBatch downloadBatch(List<Artifacts.OutputPart> parts) throws IOException {
         var reportedBytes = new AtomicLong();
         return new PartBatch(
-                client, parts, temporaryDirectory, (bytes, _) -> addProgress(bytes - reportedBytes.getAndSet(bytes)));
+                source, parts, temporaryDirectory, (bytes, _) -> addProgress(bytes - reportedBytes.getAndSet(bytes)));
     }
 
     private void appendBatch(OutputParts content, long batchBytes, int lastTick) throws IOException {

@@ -1,7 +1,7 @@
 package io.tickgraph.cli.client;
 
 import io.tickgraph.engine.results.OutputParts;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,11 +16,12 @@ final class PartBatch implements AutoCloseable {
     private final OutputParts content;
 
     /** Throws {@link MissingBlobException} if a part has no live holder. */
-    PartBatch(ClusterClient client, List<Archive.OutputPart> parts, Path parentDirectory, TransferListener listener)
+    PartBatch(RunSource source, List<Artifacts.OutputPart> parts, Path parentDirectory, TransferListener listener)
             throws IOException {
-        directory = new DownloadDirectory(client, parentDirectory, listener);
+        directory = new DownloadDirectory(source, parentDirectory, listener);
         try {
-            directory.downloadBlobs(parts.stream().map(Archive.OutputPart::blob).toList());
+            directory.downloadBlobs(
+                    parts.stream().map(Artifacts.OutputPart::blob).toList());
             content = new OutputParts(parts.stream()
                     .map(part ->
                             new OutputParts.Part(directory.getPath(part.blob()), part.tableName(), part.lastTick()))
@@ -32,12 +33,12 @@ final class PartBatch implements AutoCloseable {
     }
 
     /** Splits {@code parts} into batches of ascending, disjoint tick ranges. */
-    static List<List<Archive.OutputPart>> groupParts(List<Archive.OutputPart> parts) {
-        var batches = new ArrayList<List<Archive.OutputPart>>();
+    static List<List<Artifacts.OutputPart>> groupParts(List<Artifacts.OutputPart> parts) {
+        var batches = new ArrayList<List<Artifacts.OutputPart>>();
         long batchBytes = MIN_BATCH_BYTES;
         int lastTick = -1;
-        for (Archive.OutputPart part : parts.stream()
-                .sorted(Comparator.comparingInt(Archive.OutputPart::firstTick))
+        for (Artifacts.OutputPart part : parts.stream()
+                .sorted(Comparator.comparingInt(Artifacts.OutputPart::firstTick))
                 .toList()) {
             if (batchBytes >= MIN_BATCH_BYTES && part.firstTick() > lastTick) {
                 batches.add(new ArrayList<>());
@@ -50,7 +51,7 @@ final class PartBatch implements AutoCloseable {
         return batches;
     }
 
-    static long sumBytes(List<Archive.OutputPart> parts) {
+    static long sumBytes(List<Artifacts.OutputPart> parts) {
         return parts.stream().mapToLong(part -> part.blob().sizeBytes()).sum();
     }
 

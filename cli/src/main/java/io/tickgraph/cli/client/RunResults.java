@@ -28,8 +28,9 @@ import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.SnapshotStatus;
+import io.tickgraph.server.api.VerificationStatus;
 import io.tickgraph.storage.BlobRef;
-import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.SnapshotBlob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -57,7 +58,9 @@ public final class RunResults {
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration SEAL_TIMEOUT = Duration.ofMinutes(1);
 
-    private final ClusterClient client;
+    private static final Duration VERIFICATION_POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final RunSource source;
     private final long runId;
     private final GraphManifest graph;
     private final NavigableMap<Integer, RunInputs.Segment> segmentsByFirstTick = new TreeMap<>();
@@ -92,16 +95,16 @@ public final class RunResults {
     /** The last committed tick, which may be -1, and whether the results end with it. */
     public record Target(int lastTick, boolean isFinal) {}
 
-    public RunResults(ClusterClient client, long runId) throws IOException {
-        this(client, runId, false);
+    public RunResults(RunSource source, long runId) throws IOException {
+        this(source, runId, false);
     }
 
     /** With {@code executesJar}, this process executes the jar of a run that has no stored result schema. */
-    public RunResults(ClusterClient client, long runId, boolean executesJar) throws IOException {
-        this.client = client;
+    public RunResults(RunSource source, long runId, boolean executesJar) throws IOException {
+        this.source = source;
         this.runId = runId;
-        RunInputs inputs = client.getInputs(runId);
-        graph = client.getCachedManifest(inputs.graphId());
+        RunInputs inputs = source.getInputs(runId);
+        graph = source.getCachedManifest(inputs.graphId());
         for (RunInputs.Segment segment : inputs.segments()) {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
             segmentsByFirstTick.put(segment.firstTick(), segment);
@@ -116,11 +119,11 @@ public final class RunResults {
             return StoredSchema.decodeSchema(segment.resultSchema(), graph);
         }
         if (executesJar || segment.modelJar() == null) {
-            byte[] modelJar = client.downloadModelJar(segment);
+            byte[] modelJar = source.downloadModelJar(segment);
             return ModelOutput.redirectToStderr(() -> ModelLoader.recoverSchema(scenario, graph, modelJar));
         }
         try {
-            return StoredSchema.decodeSchema(client.getResultSchema(runId, segment.firstTick()), graph);
+            return StoredSchema.decodeSchema(source.getResultSchema(runId, segment.firstTick()), graph);
         } catch (InvalidInputException exception) {
             throw new InvalidInputException(
                     "The columns of run " + runId + " follow from its jar, which the coordinator could not configure: "
@@ -130,8 +133,8 @@ public final class RunResults {
         }
     }
 
-    public static Scenario readScenario(ClusterClient client, long runId) throws IOException {
-        return Scenario.parseJson(client.getInputs(runId).segments().getLast().scenarioJson());
+    public static Scenario readScenario(RunSource source, long runId) throws IOException {
+        return Scenario.parseJson(source.getInputs(runId).segments().getLast().scenarioJson());
     }
 
     /** Makes {@link #writeResults} write only the output table {@code name}, by default as CSV; null selects all tables. */
@@ -175,7 +178,7 @@ public final class RunResults {
 
     /** Returns the last committed tick; throws if there is none. */
     public int readCommittedTick() throws IOException {
-        return getCommittedTick(client.getRun(runId));
+        return getCommittedTick(source.getRun(runId));
     }
 
     private int getCommittedTick(RunStatus status) throws IOException {
@@ -201,7 +204,7 @@ public final class RunResults {
     /** Creates and locks {@code outputDirectory}, unless the selection is invalid. */
     public OutputDirectory lockOutput(Path outputDirectory) throws IOException {
         var _ = listFileNames();
-        checkSelectedTicks(client.getRun(runId));
+        checkSelectedTicks(source.getRun(runId));
         return OutputDirectory.lockDirectory(outputDirectory, OutputDirectory.Kind.RUN);
     }
 
@@ -209,8 +212,8 @@ public final class RunResults {
     public Extent writeResults(
             OutputDirectory outputDirectory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
-        RunStatus status = client.getRun(runId);
-        int lastTick = checkSelectedTicks(status);
+        int lastTick = awaitVerifiedTicks(source.getRun(runId), waitListener);
+        RunStatus status = source.getRun(runId);
         if (status.firstSuspectTick() < 0) {
             return followRun(status, outputDirectory, () -> new Target(lastTick, true), listener, waitListener);
         }
@@ -240,8 +243,8 @@ public final class RunResults {
     public WrittenTable writeTable(
             RunStatus status, Path directory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
-        int lastTick = checkSelectedTicks(status);
-        checkNoSuspectTicks(status);
+        int lastTick = awaitVerifiedTicks(status, waitListener);
+        checkNoSuspectTicks(status.verifiedTick() < status.committedTick() ? source.getRun(runId) : status);
         int expectedTick = Math.min(lastTick, lastSelectedTick);
         if (lastSelectedTick < Integer.MAX_VALUE) {
             awaitOutputTick(expectedTick, status);
@@ -255,6 +258,28 @@ public final class RunResults {
                         expectedTick,
                         Math.min(tables.lastTick(), expectedTick),
                         tables.findPartialRtTick()));
+    }
+
+    /** Waits until the selected ticks of {@code status} are verified or suspect. Returns the last that the results may depend on. */
+    private int awaitVerifiedTicks(RunStatus status, Consumer<String> waitListener) throws IOException {
+        int committedTick = checkSelectedTicks(status);
+        if (status.verifiedTick() == committedTick) {
+            return committedTick;
+        }
+        var backoff = new Backoff(VERIFICATION_POLL_INTERVAL);
+        String reportedReason = "";
+        while (true) {
+            VerificationStatus verification =
+                    source.requestVerification(runId, Math.min(committedTick, lastSelectedTick));
+            if (verification.reason().isEmpty()) {
+                return Math.min(committedTick, verification.settledTick());
+            }
+            if (!verification.reason().equals(reportedReason)) {
+                reportedReason = verification.reason();
+                waitListener.accept(reportedReason);
+            }
+            backoff.sleepBeforeRetry();
+        }
     }
 
     private void checkNoSuspectTicks(RunStatus status) throws IOException {
@@ -271,10 +296,10 @@ public final class RunResults {
         }
         int outputTick = SealWait.waitForOutputTick(
                 tick,
-                () -> client.getOutputs(runId).outputTick(),
-                () -> client.getRun(runId).committedTick(),
+                () -> source.getOutputs(runId).outputTick(),
+                () -> source.getRun(runId).committedTick(),
                 SEAL_TIMEOUT);
-        checkNoSuspectTicks(client.getRun(runId));
+        checkNoSuspectTicks(source.getRun(runId));
         if (outputTick < tick) {
             throw new IOException("The output tables of run " + runId + " end at tick " + outputTick
                     + ", before the selected tick " + tick
@@ -355,14 +380,14 @@ public final class RunResults {
         boolean hasFiles = !listFileNames().isEmpty();
         boolean writesIds =
                 lineage.getLast().rowTables().stream().anyMatch(table -> selection.containsTable(table.name()));
-        try (var idFiles = new DownloadDirectory(client, directory, listener);
+        try (var idFiles = new DownloadDirectory(source, directory, listener);
                 var ids = new DownloadedIds()) {
             IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, idFiles) : IdDictionary.EMPTY;
             try (var tables =
                     new OutputTables(directory, schemasByFirstTick, selection, dictionary, graph.vertexCount())) {
-                var download = new OutputDownload(client, runId, tables, this::getSchemaAt, directory, listener);
+                var download = new OutputDownload(source, runId, tables, this::getSchemaAt, directory, listener);
                 OutputDownload.Precondition hasSpace = (parts, lastTick) -> new SizeEstimate(
-                                client, schemasByFirstTick, createSelection(lastTick), dictionary, graph.vertexCount())
+                                source, schemasByFirstTick, createSelection(lastTick), dictionary, graph.vertexCount())
                         .checkSpace(
                                 parts, directory, Files.getFileStore(directory).getUsableSpace());
                 while (true) {
@@ -394,7 +419,7 @@ public final class RunResults {
         if (tick == scenariosByFirstTick.lastEntry().getValue().getFinalTick()) {
             return true;
         }
-        RunStatus status = client.getRun(runId);
+        RunStatus status = source.getRun(runId);
         return status.state().isTerminal() && tick >= status.committedTick();
     }
 
@@ -424,19 +449,15 @@ public final class RunResults {
             ProgressListener writeListener,
             Consumer<SnapshotStatus> snapshotListener)
             throws IOException {
-        if (!file.toString().matches("(?is).*\\.(csv|parquet)") || Files.isDirectory(file)) {
-            throw new InvalidInputException(
-                    "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
-        }
-        OutputDirectory.checkFileUnlisted(file);
+        checkExportFile(file);
         TableWriter.preloadEncoder(file);
         try (var _ = LockFile.lockOutputFile(file);
                 var downloads =
-                        new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener);
+                        new DownloadDirectory(source, file.toAbsolutePath().resolveSibling(""), listener);
                 var ids = new DownloadedIds()) {
             var backoff = new Backoff(MAX_POLL_INTERVAL);
             while (true) {
-                SnapshotStatus snapshot = client.requestSnapshot(runId, tick);
+                SnapshotStatus snapshot = source.requestSnapshot(runId, tick);
                 snapshotListener.accept(snapshot);
                 if (snapshot.ready() && downloads.tryDownload(snapshot.shards())) {
                     return StateFile.mergeCaptures(
@@ -451,6 +472,14 @@ public final class RunResults {
         }
     }
 
+    public static void checkExportFile(Path file) throws IOException {
+        if (!file.toString().matches("(?is).*\\.(csv|parquet)") || Files.isDirectory(file)) {
+            throw new InvalidInputException(
+                    "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
+        }
+        OutputDirectory.checkFileUnlisted(file);
+    }
+
     GraphManifest getGraph() {
         return graph;
     }
@@ -462,7 +491,7 @@ public final class RunResults {
             RunInputs.Segment segment = Objects.requireNonNull(segmentsByFirstTick.get(entry.getKey()));
             try {
                 if (segment.modelJar() != null) {
-                    entry.setValue(entry.getValue().withModelJar(client.downloadModelJar(segment)));
+                    entry.setValue(entry.getValue().withModelJar(source.downloadModelJar(segment)));
                 }
             } catch (MissingBlobException exception) {
                 System.err.println(
@@ -480,7 +509,7 @@ public final class RunResults {
     List<CommittedTick> readTickPage(int firstTick, int lastTick) throws IOException {
         int counterCount = Math.max(1, getSchemaAt(lastTick).counters().size());
         int tickCount = Math.clamp(MAX_COUNTERS_PER_REQUEST / counterCount, 1, MAX_TICKS_PER_REQUEST);
-        List<CommittedTick> ticks = client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
+        List<CommittedTick> ticks = source.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
         if (ticks.isEmpty()) {
             throw new IOException("The cluster reported tick " + lastTick + " of run " + runId
                     + " as committed, but does not return tick " + firstTick);
@@ -515,10 +544,7 @@ public final class RunResults {
         for (BlobRef blob : shards) {
             Path capture = downloads.getPath(blob).resolveSibling("capture-" + captures.size());
             try (InputStream content = downloads.openBlob(blob)) {
-                Files.copy(
-                        CheckpointFile.openReader(content, CheckpointFile.SNAPSHOT_RUN_KEY, captures.size())
-                                .state(),
-                        capture);
+                Files.copy(SnapshotBlob.openReader(content, captures.size()).state(), capture);
             }
             Files.delete(downloads.getPath(blob));
             captures.add(capture);

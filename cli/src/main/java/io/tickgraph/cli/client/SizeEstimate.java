@@ -9,7 +9,7 @@ import io.tickgraph.engine.results.OutputParts;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.graph.IdDictionary;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ import org.apache.commons.io.file.PathUtils;
  * @param selection must not extend beyond the output of the run
  */
 public record SizeEstimate(
-        ClusterClient client,
+        RunSource source,
         NavigableMap<Integer, ResultSchema> schemasByFirstTick,
         ResultSelection selection,
         IdDictionary ids,
@@ -39,8 +39,8 @@ public record SizeEstimate(
     private static final long AMPLE_SPACE_FACTOR = 100;
 
     /** Throws if the tables of {@code parts} cannot fit in {@code usableBytes}. Takes the sample in {@code directory}. */
-    public void checkSpace(List<Archive.OutputPart> parts, Path directory, long usableBytes) throws IOException {
-        List<Archive.OutputPart> selectedParts =
+    public void checkSpace(List<Artifacts.OutputPart> parts, Path directory, long usableBytes) throws IOException {
+        List<Artifacts.OutputPart> selectedParts =
                 parts.stream().filter(part -> countSelectedTicks(part) > 0).toList();
         if (PartBatch.sumBytes(selectedParts) <= usableBytes / AMPLE_SPACE_FACTOR) {
             return;
@@ -54,8 +54,8 @@ public record SizeEstimate(
         }
     }
 
-    private long estimateBytes(List<Archive.OutputPart> parts, Path directory) throws IOException {
-        List<Archive.OutputPart> largestBatch =
+    private long estimateBytes(List<Artifacts.OutputPart> parts, Path directory) throws IOException {
+        List<Artifacts.OutputPart> largestBatch =
                 Collections.max(PartBatch.groupParts(parts), Comparator.comparingLong(PartBatch::sumBytes));
         double selectedPartBytes = parts.stream()
                 .mapToDouble(part -> (double) part.blob().sizeBytes()
@@ -63,7 +63,7 @@ public record SizeEstimate(
                         / (part.lastTick() - part.firstTick() + 1))
                 .sum();
         Path sampleDirectory = Files.createTempDirectory(directory, "sample-");
-        try (var batch = new PartBatch(client, largestBatch, sampleDirectory, TransferListener.NONE)) {
+        try (var batch = new PartBatch(source, largestBatch, sampleDirectory, TransferListener.NONE)) {
             OutputParts content = batch.getContent();
             if (content.listTicks().isEmpty()) {
                 return 0;
@@ -144,7 +144,7 @@ public record SizeEstimate(
                 - Math.floorDiv(firstTick - period.firstTick(), period.tickCount());
     }
 
-    private int countSelectedTicks(Archive.OutputPart part) {
+    private int countSelectedTicks(Artifacts.OutputPart part) {
         return Math.min(part.lastTick(), selection.lastTick()) - Math.max(part.firstTick(), selection.firstTick()) + 1;
     }
 }

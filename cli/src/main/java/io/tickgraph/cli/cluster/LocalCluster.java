@@ -2,6 +2,7 @@ package io.tickgraph.cli.cluster;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.Backoff;
+import io.tickgraph.graph.FileLocks;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.process.DataDirectory;
 import io.tickgraph.server.security.PrivateFiles;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 public final class LocalCluster {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration COORDINATOR_STOP_TIMEOUT = Duration.ofSeconds(2);
     static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -110,8 +111,9 @@ public final class LocalCluster {
     void stopClusterAndVerify() throws IOException {
         checkExists();
         runLocked(realDirectory -> {
+            int coordinatorCount = stopCoordinators(realDirectory);
             // A killed process releases its lock only after its memory.
-            Duration timeout = stopProcesses(realDirectory) > 0 ? KILL_TIMEOUT : STOP_TIMEOUT;
+            Duration timeout = coordinatorCount + stopProcesses(realDirectory) > 0 ? KILL_TIMEOUT : STOP_TIMEOUT;
             LocalLayout layout = LocalLayout.readFile(realDirectory.resolve(LocalLayout.FILE_NAME));
             var backoff = new Backoff(MAX_POLL_INTERVAL);
             long startNanos = System.nanoTime();
@@ -144,9 +146,9 @@ public final class LocalCluster {
     }
 
     private <T> T runLocked(LockedAction<T> action) throws IOException {
-        try (FileChannel lockFile = FileChannel.open(
-                        directory.resolve("launcher.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                FileLock _ = lockFile.lock()) {
+        Path lockPath = directory.resolve("launcher.lock");
+        try (FileChannel lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            FileLocks.awaitLock(lockFile, lockPath);
             return action.runAction(directory.toRealPath());
         } catch (InterruptedException exception) {
             throw Backoff.convertInterrupt(exception);
@@ -171,15 +173,28 @@ public final class LocalCluster {
                 processes.add(process.handle());
             }
         }
-        BooleanSupplier haveExited =
-                () -> processes.stream().noneMatch(process -> process.isAlive() && isRunning(process.pid()));
-        if (!waitUntil(STOP_TIMEOUT, haveExited)) {
+        if (!waitUntil(STOP_TIMEOUT, () -> haveExited(processes))) {
             processes.forEach(ProcessHandle::destroyForcibly); // A paused process does not handle SIGTERM.
-            if (!waitUntil(KILL_TIMEOUT, haveExited)) {
+            if (!waitUntil(KILL_TIMEOUT, () -> haveExited(processes))) {
                 throw new IOException("Cannot stop " + LocalProcess.findRunningProcesses(realDirectory));
             }
         }
         return processes.size();
+    }
+
+    /** A coordinator that outlived the workers would record their exit as a failure. Returns the number that were running. */
+    private static int stopCoordinators(Path realDirectory) throws IOException {
+        List<ProcessHandle> coordinators = LocalProcess.findRunningProcesses(realDirectory).stream()
+                .filter(process -> process.name().startsWith("coordinator-"))
+                .map(LocalProcess.Running::handle)
+                .filter(ProcessHandle::destroy)
+                .toList();
+        var _ = waitUntil(COORDINATOR_STOP_TIMEOUT, () -> haveExited(coordinators));
+        return coordinators.size();
+    }
+
+    private static boolean haveExited(List<ProcessHandle> processes) {
+        return processes.stream().noneMatch(process -> process.isAlive() && isRunning(process.pid()));
     }
 
     private static boolean waitUntil(Duration timeout, BooleanSupplier condition) throws InterruptedIOException {

@@ -245,10 +245,11 @@ final class LocalLauncher implements AutoCloseable {
         } else if (layout.bootstrapped() || Files.exists(configFile)) {
             ClusterConfig config = ClusterConfig.readFile(configFile);
             int firstPort = config.coordinators().getFirst().port();
-            reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);
+            int portCount = config.coordinators().size() * CoordinatorEndpoint.PORT_COUNT;
+            reservedPorts = PortBlock.tryReserve(firstPort, portCount).orElse(null);
             if (reservedPorts == null) {
                 Thread.sleep(PORT_RELEASE_DELAY); // A killed process releases its ports last.
-                reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);
+                reservedPorts = PortBlock.tryReserve(firstPort, portCount).orElse(null);
             }
             if (reservedPorts != null) {
                 return config;

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.cluster;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.process.JvmOptions;
 import io.tickgraph.server.process.LocalHost;
@@ -8,6 +9,7 @@ import io.tickgraph.server.process.ServerProcess;
 import io.tickgraph.server.process.WorkerLimits;
 import io.tickgraph.server.security.Tls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,6 +72,13 @@ public final class WorkerCommand extends ProcessCommand {
             description = "Checkpoint bytes per second for the whole machine. Default: 64M.")
     private @Nullable Long checkpointBytesPerSecond;
 
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "SECONDS",
+            description =
+                    "On SIGTERM, first move its shards and files to other workers, for at most this long. Default: 0.")
+    private int drainTimeoutSeconds;
+
     @Option(names = "--allow-fault-injection", hidden = true)
     private boolean allowsFaultInjection;
 
@@ -103,7 +112,11 @@ public final class WorkerCommand extends ProcessCommand {
             throw new InvalidInputException(
                     "--host " + advertisedHost + " is unreachable from the cluster's other machines");
         }
-        ServerProcess.runWorker(createOptions(config, processName, advertisedHost, port), resolveLimits());
+        InputChecks.checkAtLeast("--drain-timeout", drainTimeoutSeconds, 0);
+        ServerProcess.runWorker(
+                createOptions(config, processName, advertisedHost, port),
+                resolveLimits(),
+                new TerminationDrain(config, processName, getDataDirectory(), Duration.ofSeconds(drainTimeoutSeconds)));
     }
 
     private WorkerLimits resolveLimits() {

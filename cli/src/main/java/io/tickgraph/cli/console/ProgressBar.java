@@ -21,6 +21,9 @@ public final class ProgressBar implements AutoCloseable {
     private static final long LINE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** So many samples are kept beyond the window. Fewer may all belong to one burst. */
+    private static final int MIN_SAMPLE_COUNT = 5;
+
     private final String label;
     private final Unit unit;
     private final PrintStream output;
@@ -69,7 +72,8 @@ public final class ProgressBar implements AutoCloseable {
         if (samples.isEmpty() || samples.getLast().position() != position) {
             samples.addLast(new Sample(nowNanos, position));
         }
-        while (samples.size() > 2 && nowNanos - samples.getFirst().nanos() > RATE_WINDOW_NANOS) {
+        while (samples.size() > MIN_SAMPLE_COUNT
+                && nowNanos - samples.getFirst().nanos() > RATE_WINDOW_NANOS) {
             samples.removeFirst();
         }
         if (nowNanos - lastDrawNanos >= (isTerminal ? REDRAW_INTERVAL_NANOS : LINE_INTERVAL_NANOS)) {
@@ -93,19 +97,32 @@ public final class ProgressBar implements AutoCloseable {
     }
 
     private String formatProgress(long nowNanos) {
-        Sample first = samples.getFirst();
         long position = samples.getLast().position();
         int filledWidth = position >= total ? BAR_WIDTH : (int) (BAR_WIDTH * position / total);
         String text = label + " " + unit.formatPosition().apply(position) + "/"
                 + unit.formatPosition().apply(total) + " [" + "#".repeat(filledWidth)
                 + "-".repeat(BAR_WIDTH - filledWidth) + "]";
-        if (position <= first.position() || nowNanos == first.nanos()) {
+        double rate = computeRate(nowNanos);
+        if (rate <= 0) {
             return text;
         }
-        double rate = (position - first.position()) * 1e9 / (nowNanos - first.nanos());
         Duration timeLeft = Duration.ofSeconds((long) Math.ceil((total - position) / rate));
         return text + " " + unit.formatRate().apply(rate)
                 + (position < total ? ", " + Units.formatDuration(timeLeft) + " left" : "");
+    }
+
+    /**
+     * Ticks continue while commits are delayed, so a rate from such a commit is too high. The result is therefore the
+     * lowest from any sample of the older half, or 0 without one.
+     */
+    private double computeRate(long nowNanos) {
+        long position = samples.getLast().position();
+        return samples.stream()
+                .limit(Math.ceilDiv(samples.size(), 2))
+                .filter(first -> first.nanos() < nowNanos)
+                .mapToDouble(first -> (position - first.position()) * 1e9 / (nowNanos - first.nanos()))
+                .min()
+                .orElse(0);
     }
 
     private void drawLine(String text, boolean endsLine) {

@@ -19,7 +19,7 @@ public final class ControlCommands {
     public static final class Wait extends ExistingRunCommand {
         @Override
         int executeCommand(ClusterClient client) throws IOException {
-            return RunWatcher.reportOutcome(RunWatcher.watchRun(client, client.getRun(runId), (_, _) -> {}));
+            return RunWatcher.awaitOutcome(client, client.getRun(runId));
         }
     }
 

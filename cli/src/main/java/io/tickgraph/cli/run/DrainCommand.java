@@ -42,7 +42,7 @@ public final class DrainCommand extends ClientCommand {
             if (!worker.drained()) {
                 throw new IOException("The drain of " + workerName + " was undone");
             }
-            boolean isEmpty = worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated();
+            boolean isEmpty = worker.isEmpty();
             String message = workerName + " executes " + worker.shardCount() + " shards and holds "
                     + worker.replicaCount() + " replicas"
                     + (worker.shardCount() + worker.replicaCount() == 0

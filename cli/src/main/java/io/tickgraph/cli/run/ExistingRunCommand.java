@@ -1,8 +1,6 @@
 package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.ClusterClient;
-import io.tickgraph.cli.client.RunResults;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,10 +18,5 @@ abstract class ExistingRunCommand extends ClientCommand {
         if (submittedAt != null) {
             client.expectSubmission(runId, submittedAt);
         }
-    }
-
-    /** Converts the value of {@code --tick}, which may be a date. */
-    final int parseTick(ClusterClient client, String value) throws IOException {
-        return RunResults.readScenario(client, runId).parseTick("--tick", value);
     }
 }

@@ -1,18 +1,20 @@
 package io.tickgraph.cli.run;
 
-import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.ArchiveSource;
 import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.RunSource;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.ProgressListener;
 import io.tickgraph.engine.results.TableColumn;
+import io.tickgraph.server.api.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** {@code tickgraph export}. */
@@ -22,7 +24,7 @@ import picocli.CommandLine.Option;
             "Write the state of every vertex at a committed tick.",
             "A tick without a snapshot is recomputed from the nearest earlier one."
         })
-public final class ExportCommand extends ExistingRunCommand {
+public final class ExportCommand extends RunReadingCommand {
     @Option(names = "--tick", required = true, paramLabel = "T", description = "A committed tick, or its date.")
     private String tickOrDate;
 
@@ -34,18 +36,43 @@ public final class ExportCommand extends ExistingRunCommand {
 
     @Option(
             names = "--execute-jar",
-            description = "Execute the jar of a run of release 0.1.0 or 0.2.0 here, instead of on a coordinator.")
+            description =
+                    "Execute the run's jar here: to recompute a tick of an archive, or for the columns of a run of release 0.1.0 or 0.2.0.")
     private boolean executesJar;
 
     @Override
-    int executeCommand(ClusterClient client) throws IOException {
-        int tick = parseTick(client, tickOrDate);
+    void readArchive(ArchiveSource archive) throws IOException {
+        if (archive.hasSnapshot(parseTick(archive, archive.getRunId()))) {
+            readRun(archive, archive.getRunId());
+            return;
+        }
+        archive.checkJarAllowed(executesJar, "The recomputation of a tick without a snapshot");
+        RunResults.checkExportFile(outputFile);
+        System.err.println("The archive has no snapshot of this tick, so a local cluster recomputes it");
+        Path clusterDirectory = outputFile.toAbsolutePath().resolveSibling(".cluster-" + outputFile.getFileName());
+        try (var local = TemporaryCluster.startCluster(clusterDirectory, TemporaryCluster.SINGLE_WORKER)) {
+            local.deleteOnClose();
+            var request = new RestoreRequest(
+                    UUID.randomUUID().toString(), archive.getUrl().text(), true, null, null, null, null);
+            readRun(
+                    local.getClient(),
+                    RestoreCommand.restoreRun(local.getClient(), request).runId());
+        }
+    }
+
+    private int parseTick(RunSource source, long runId) throws IOException {
+        return RunResults.readScenario(source, runId).parseTick("--tick", tickOrDate);
+    }
+
+    @Override
+    void readRun(RunSource source, long runId) throws IOException {
+        int tick = parseTick(source, runId);
         try (ProgressBar download = ProgressBar.createForBytes("download");
                 ProgressBar write = ProgressBar.createForPeople("write")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));
             ProgressListener writeListener = showAfterDownload(download, write);
-            List<TableColumn> columns = new RunResults(client, runId, executesJar)
+            List<TableColumn> columns = new RunResults(source, runId, executesJar)
                     .exportState(tick, outputFile, download::setProgress, writeListener, snapshot -> {
                         if (snapshot.ready()) {
                             recomputation.close();
@@ -59,7 +86,6 @@ public final class ExportCommand extends ExistingRunCommand {
                 System.out.println(ManifestFile.formatColumns(columns));
             }
         }
-        return ExitCode.OK;
     }
 
     private static ProgressListener showAfterDownload(ProgressBar download, ProgressBar write) {

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.RunResults;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class ForkCommand extends ExistingRunCommand {
 
     @Override
     int executeCommand(ClusterClient client) throws IOException {
-        int tick = parseTick(client, tickOrDate);
+        int tick = RunResults.readScenario(client, runId).parseTick("--tick", tickOrDate);
         System.out.println(client.forkRun(UUID.randomUUID().toString(), runId, tick, overrides, labels.parseLabels())
                 .runId());
         return ExitCode.OK;

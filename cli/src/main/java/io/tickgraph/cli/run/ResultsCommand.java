@@ -1,7 +1,7 @@
 package io.tickgraph.cli.run;
 
-import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.RunSource;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.scenario.OutputFormat;
@@ -9,14 +9,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** {@code tickgraph results}. */
 @Command(
         name = "results",
         description = "Download the committed ticks and output tables of a run, also while it is running.")
-public final class ResultsCommand extends ExistingRunCommand {
+public final class ResultsCommand extends RunReadingCommand {
     @Option(
             names = "--output",
             required = true,
@@ -46,15 +45,14 @@ public final class ResultsCommand extends ExistingRunCommand {
     private boolean executesJar;
 
     @Override
-    int executeCommand(ClusterClient client) throws IOException {
-        RunResults results = new RunResults(client, runId, executesJar)
+    void readRun(RunSource source, long runId) throws IOException {
+        RunResults results = new RunResults(source, runId, executesJar)
                 .selectTable(tableName)
                 .selectFormat(format)
                 .selectTicks(from, to);
         try (OutputDirectory output = results.lockOutput(outputDirectory)) {
             writeResults(results, output);
         }
-        return ExitCode.OK;
     }
 
     static void writeResults(RunResults results, OutputDirectory outputDirectory) throws IOException {

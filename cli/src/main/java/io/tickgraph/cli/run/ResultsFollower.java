@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.function.IORunnable;
 
 /**
- * Writes the results of a run in the background while it runs. If that fails, or a tick turns out to be suspect, they
+ * Writes the results of a run in the background while it runs. If that fails, or the run ends with suspect or deferred ticks, they
  * are written anew once the run has ended.
  */
 final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
@@ -72,7 +72,8 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
     }
 
     private void completeFiles(RunStatus ended) throws IOException {
-        if (task.isDone() || ended.firstSuspectTick() >= 0) {
+        boolean mayHaveDeferredTicks = !ended.hasSucceeded() && ended.verifiedTick() < ended.committedTick();
+        if (task.isDone() || ended.hasSuspectTicks() || mayHaveDeferredTicks) {
             close();
             ResultsCommand.writeResults(new RunResults(client, ended.runId()), outputDirectory);
             return;

@@ -18,6 +18,7 @@ import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +62,9 @@ public final class RunCommand implements Callable<Integer> {
     private @Nullable String requestId;
 
     @Mixin
+    private ArchiveOptions archive;
+
+    @Mixin
     private LabelOptions labels;
 
     @Mixin
@@ -79,6 +83,7 @@ public final class RunCommand implements Callable<Integer> {
                     "--detach excludes --output. Get the results later with 'tickgraph results'.");
         }
         labels.parseLabels(); // Refuses invalid labels before any upload.
+        var _ = archive.parseRequest();
         Scenario scenario = inputs.readScenario();
         GraphManifest graph = GraphDirectory.readManifest(inputs.graphDirectory);
         ModelDefinition model =
@@ -122,12 +127,13 @@ public final class RunCommand implements Callable<Integer> {
             }
             System.err.println(RunWatcher.formatState(submitted) + "\nIt continues if this command is interrupted.");
             if (output == null) {
-                return RunWatcher.reportOutcome(RunWatcher.watchRun(client, submitted, (_, _) -> {}));
+                return RunWatcher.awaitOutcome(client, submitted);
             }
             try (var results = new ResultsFollower(client, submitted, output)) {
                 RunStatus ended = RunWatcher.watchRun(client, submitted, results);
                 int exitStatus = RunWatcher.reportOutcome(ended);
                 results.finishResults(ended, () -> {});
+                ArchiveWatcher.awaitLastUpdates(client, ended);
                 return exitStatus;
             }
         }
@@ -140,7 +146,8 @@ public final class RunCommand implements Callable<Integer> {
 
     private int runLocally(Scenario scenario, GraphManifest graph, OutputDirectory output) throws IOException {
         String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
-        LocalClusterOptions options = TemporaryCluster.SINGLE_WORKER.withMachines(scenario.verifiesAll() ? 2 : 1);
+        LocalClusterOptions options = TemporaryCluster.SINGLE_WORKER.withMachines(
+                scenario.getVerificationPolicy().requiresTwoMachines() ? 2 : 1);
         try (var local = TemporaryCluster.startCluster(
                 output.getPath().resolve(".cluster-" + inputHash.substring(0, 16)), options)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);
@@ -153,15 +160,32 @@ public final class RunCommand implements Callable<Integer> {
                     results.handleStatus(status, progressBar);
                 });
                 int exitStatus = RunWatcher.reportOutcome(ended);
+                boolean isArchived = updateLocalArchive(local, ended);
                 if (ended.state() == RunState.FAILED) {
                     // finishResults throws for suspect ticks, and a repeated command must not attach to the failed run.
                     local.deleteOnClose();
                 }
                 results.finishResults(ended, local::restartExitedProcesses);
+                if (!isArchived && ended.state() != RunState.FAILED) {
+                    System.err.println("The local cluster is kept. Repeat the command to write the archive.");
+                    return ExitCode.SOFTWARE;
+                }
                 local.deleteOnClose();
                 return exitStatus;
             }
         }
+    }
+
+    /** Asks for an update, since that at the run's end may have failed in an earlier execution of this command. */
+    private boolean updateLocalArchive(TemporaryCluster local, RunStatus ended) throws IOException {
+        ArchiveRequest request = archive.parseRequest();
+        return request == null
+                || ArchiveWatcher.awaitArchives(
+                        local.getClient(),
+                        local.getClient().requestArchive(ended.runId(), request),
+                        status -> status.url().equals(request.url()),
+                        "error: ",
+                        local::restartExitedProcesses);
     }
 
     /** Outlasts an outage that starts after the first response. */
@@ -184,6 +208,7 @@ public final class RunCommand implements Callable<Integer> {
                 StoredGraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(),
                 scenario,
                 vertexIdsChecked,
-                labels.parseLabels().withSource(inputs.describeSource()));
+                labels.parseLabels().withSource(inputs.describeSource()),
+                archive.parseRequest());
     }
 }

@@ -51,6 +51,14 @@ public final class RunWatcher {
         }
     }
 
+    /** Waits for the run and the last update of its archives, prints how they ended, and returns the exit status. */
+    static int awaitOutcome(ClusterClient client, RunStatus initialStatus) throws IOException {
+        RunStatus ended = watchRun(client, initialStatus, (_, _) -> {});
+        int exitStatus = reportOutcome(ended);
+        ArchiveWatcher.awaitLastUpdates(client, ended);
+        return exitStatus;
+    }
+
     /** Prints how a run ended, and returns the exit status. */
     static int reportOutcome(RunStatus status) {
         System.err.println((status.hasSucceeded() ? "" : "error: ") + formatState(status));
@@ -61,7 +69,15 @@ public final class RunWatcher {
         return "Run " + status.runId() + " is " + status.state()
                 + (status.committedTick() < 0 ? "" : " at tick " + status.committedTick())
                 + formatStateSuffix(status)
+                + (status.getUnverifiedTickCount() > 0 ? ", verified_tick=" + formatVerifiedTick(status) : "")
                 + (status.reason().isEmpty() ? "" : ": " + TextTable.sanitizeText(status.reason()));
+    }
+
+    /** Marks a verified tick that lags behind the committed one. */
+    static String formatVerifiedTick(RunStatus status) {
+        int tickCount = status.getUnverifiedTickCount();
+        return status.verifiedTick()
+                + (tickCount > 0 ? " (" + tickCount + (tickCount == 1 ? " tick" : " ticks") + " UNVERIFIED)" : "");
     }
 
     /** Returns the queue position or the first suspect tick, which must follow a run's state; or an empty string. */

@@ -57,7 +57,9 @@ public final class StatusCommand extends ClientCommand {
                         .collect(Collectors.joining(", ")));
         var table = new TextTable("WORKER", "MACHINE", "STATE", "CORES", "SHARDS", "REPLICAS", "MEMORY", "FREE DISK");
         cluster.workers().forEach(worker -> addWorkerRow(table, worker, worker.drained() ? "drained" : "live"));
-        cluster.unreachableWorkers().forEach(worker -> addWorkerRow(table, worker, "unreachable"));
+        cluster.unreachableWorkers()
+                .forEach(worker ->
+                        addWorkerRow(table, worker, worker.drained() ? "drained, unreachable" : "unreachable"));
         System.out.println("\n" + table + "\n");
     }
 
@@ -75,7 +77,8 @@ public final class StatusCommand extends ClientCommand {
     }
 
     private static void printRuns(List<RunStatus> runs) {
-        var table = new TextTable("RUN", "NAME", "OWNER", "PRIORITY", "STATE", "TICK", "GRAPH", "SUBMITTED", "REASON");
+        var table = new TextTable(
+                "RUN", "NAME", "OWNER", "PRIORITY", "STATE", "TICK", "VERIFIED", "GRAPH", "SUBMITTED", "REASON");
         runs.forEach(run -> table.addRow(
                 run.runId(),
                 run.name(),
@@ -83,6 +86,7 @@ public final class StatusCommand extends ClientCommand {
                 run.priority(),
                 run.state() + RunWatcher.formatStateSuffix(run),
                 run.committedTick() + "/" + run.finalTick(),
+                RunWatcher.formatVerifiedTick(run),
                 StoredGraphCommands.abbreviateId(run.graphId()),
                 run.submittedAt(),
                 run.reason()));
@@ -104,8 +108,10 @@ public final class StatusCommand extends ClientCommand {
         table.addRow("Owner", run.owner());
         table.addRow("Priority", run.priority());
         table.addRow("Committed tick", run.committedTick() + " of " + run.finalTick());
-        if (run.verifiedTick() >= 0) {
-            table.addRow("Verified tick", run.verifiedTick());
+        table.addRow("Verified tick", RunWatcher.formatVerifiedTick(run));
+        run.archives().forEach(archive -> table.addRow("Archive", ArchiveWatcher.formatArchive(archive)));
+        if (!run.restoredFrom().isEmpty()) {
+            table.addRow("Restored from", run.restoredFrom());
         }
         table.addRow("Submitted", run.submittedAt());
         table.addRow("Graph", StoredGraphCommands.abbreviateId(run.graphId()));

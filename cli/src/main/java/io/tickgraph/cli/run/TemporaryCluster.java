@@ -4,6 +4,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.cluster.LocalCluster;
 import io.tickgraph.cli.cluster.LocalClusterOptions;
+import io.tickgraph.graph.FileLocks;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,9 +49,9 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Creates a cluster in {@code directory}, or restarts the one that an interrupted command left there. */
     public static TemporaryCluster startCluster(Path directory, LocalClusterOptions options) throws IOException {
         Files.createDirectories(directory);
-        FileChannel lockFile = FileChannel.open(
-                directory.resolve("command.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (lockFile.tryLock() == null) {
+        Path lockPath = directory.resolve("command.lock");
+        FileChannel lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!FileLocks.tryLock(lockFile, lockPath)) {
             lockFile.close();
             throw new InvalidInputException("Another tickgraph command is using " + directory
                     + ". Wait for it, or choose another output directory.");

@@ -1,12 +1,16 @@
 package io.tickgraph.cli.run;
 
+import io.tickgraph.cli.client.ArchiveSource;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.RunSource;
 import io.tickgraph.cli.client.RunVerifier;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.engine.verify.DirectoryVerifier;
 import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.archive.Archive;
+import io.tickgraph.server.archive.store.ArchiveUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,14 +26,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "verify",
         description = {
-            "Compare a results directory, or the committed ticks of a run, with the reference engine.",
-            "A directory needs no cluster. The model jar of a run executes with your permissions; that of a directory only with --execute-jar."
+            "Compare a results directory, an archive, or the committed ticks of a run, with the reference engine.",
+            "Only a run needs a cluster. Its model jar executes with your permissions; that of a directory or an archive only with --execute-jar."
         })
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(
-            paramLabel = "RESULTS_DIRECTORY|RUN",
+            paramLabel = "RESULTS_DIRECTORY|URL|RUN",
             description =
-                    "A directory, or a run id. With a cluster, a number is a run id; write the directory 7 as ./7.")
+                    "A directory, an archive or a run id. With a cluster, a number is a run id; write the directory 7 as ./7.")
     private String target;
 
     @Option(
@@ -48,7 +52,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--execute-jar",
             description =
-                    "Execute the model jar in RESULTS_DIRECTORY, with your permissions. Without it, only the hashes of a jar's results are checked.")
+                    "Execute the model jar in RESULTS_DIRECTORY or URL, with your permissions. Without it, only the hashes of a jar's results are checked.")
     private boolean executesJar;
 
     @Mixin
@@ -57,12 +61,24 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path directory = Path.of(target);
+        if (ArchiveUrl.hasScheme(target) || (!target.matches("\\d{1,18}") && Archive.isArchiveDirectory(directory))) {
+            return verifyArchive(new ArchiveSource(ArchiveUrl.parseArgument(target)));
+        }
         if (!target.matches("\\d{1,18}") || (!cluster.isSpecified() && Files.isDirectory(directory))) {
             return verifyDirectory(directory);
         }
         try (ClusterClient client = cluster.openClient()) {
             return verifyRun(client, Long.parseLong(target), graphDirectory);
         }
+    }
+
+    private int verifyArchive(ArchiveSource archive) throws IOException {
+        try (ProgressBar progressBar = ProgressBar.createForBytes("hashes")) {
+            archive.checkFiles(progressBar::setProgress);
+        }
+        System.err.println("Every file of " + archive.getUrl() + " has the right hash");
+        archive.checkJarAllowed(executesJar, "The comparison with the reference engine");
+        return verifyRun(archive, archive.getRunId(), graphDirectory);
     }
 
     private int verifyDirectory(Path directory) throws IOException {
@@ -87,9 +103,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     /** Prints the result, and returns the exit status. */
-    public static int verifyRun(ClusterClient client, long runId, Path graphDirectory) throws IOException {
-        var results = new RunResults(client, runId, true);
-        RunStatus status = client.getRun(runId);
+    public static int verifyRun(RunSource source, long runId, Path graphDirectory) throws IOException {
+        var results = new RunResults(source, runId, true);
+        RunStatus status = source.getRun(runId);
         int lastTick = status.hasSuspectTicks() ? status.firstSuspectTick() - 1 : results.readCommittedTick();
         Optional<String> mismatch;
         try (ProgressBar progressBar = ProgressBar.createForTicks("reference")) {

@@ -11,21 +11,18 @@ import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.results.TicksWriter;
-import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.results.WrittenFile;
 import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.RunLabels;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,22 +34,15 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private static final long MAX_TABLE_BYTES = 4L << 30;
     private static final int MAX_ATTEMPT_COUNT = 3;
 
-    private final ShardedEngine engine = new ShardedEngine();
-    private final Path graphDirectory;
     private final Graph graph;
     private final RunLabels labels;
-    private final int inputShardCount;
     private final int parallelism;
-    private final int threadsPerRun;
-
-    /** The jars of which one run was repeated in this JVM, as a cluster's audits would do, to reveal static state. */
-    private final Set<String> auditedJarHashes = ConcurrentHashMap.newKeySet();
-
-    /** Started for the first run that needs it. */
-    private @Nullable ReplayProcess replayProcess;
+    private final LocalExecution.Host host;
+    private final LocalVerifier verifier;
 
     /** Prefers one thread per run, which needs no barrier, while the runs fit into half of the memory. */
     LocalBackend(
+            LocalExecution.ProgramFactory programs,
             Path graphDirectory,
             Path scratchDirectory,
             SweepModels models,
@@ -60,24 +50,24 @@ final class LocalBackend implements RunBackend, AutoCloseable {
             int runCount,
             @Nullable Integer requestedParallelism)
             throws IOException {
-        this.graphDirectory = graphDirectory;
         this.labels = labels;
-        inputShardCount = models.getGraph().shardCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
         long budgetBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
         long runBytes = models.getModels().stream()
-                .mapToLong(model -> estimateMemoryBytes(model, models.getGraph()))
+                .mapToLong(model -> estimateMemoryBytes(programs, model, models.getGraph()))
                 .max()
                 .orElseThrow();
         parallelism = Math.min(
                 runCount,
                 Objects.requireNonNullElse(requestedParallelism, Math.clamp(budgetBytes / runBytes, 1, coreCount)));
-        threadsPerRun = Math.max(1, coreCount / parallelism);
+        int threadsPerRun = Math.max(1, coreCount / parallelism);
         try (var input = SweepGraph.openGraph(graphDirectory, scratchDirectory, models, threadsPerRun == 1)) {
             graph = Graph.load(input.directory());
         }
         models.checkSameGraph(graphDirectory, graph.getManifest());
+        host = new LocalExecution.Host(programs, graph, threadsPerRun);
+        verifier = new LocalVerifier(host, graphDirectory, models.getGraph().shardCount());
     }
 
     @Override
@@ -95,7 +85,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 if (attempt == MAX_ATTEMPT_COUNT) {
                     throw new IOException(
                             exception.getMessage() + ". All " + attempt
-                                    + " attempts had corrupt memory; test this machine's RAM.",
+                                    + " attempts failed; test this machine's RAM and processor.",
                             exception);
                 }
                 System.err.println(exception.getMessage() + ". Executing " + task.directory() + " again.");
@@ -104,15 +94,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     }
 
     private void attemptRun(RunTask task) throws IOException {
-        Scenario scenario = task.scenario();
-        ModelDefinition model = loadModel(scenario);
-        ModelDefinition initialModel = task.forkPoint()
-                .map(point -> loadModel(point.parent().scenario()))
-                .orElse(model);
-        var execution = new LocalExecution(initialModel, model, task.getForkTick(), scenario.getFinalTick());
-        var modelsByFirstTick = new TreeMap<>(Map.of(0, initialModel));
-        modelsByFirstTick.put(task.getForkTick() + 1, model);
-        boolean isVerified = scenario.getModelJarSha256().isPresent() || scenario.verifiesAll();
+        LocalExecution execution = host.loadExecution(task.listLineage(), task.getForkTick());
         var hashes = new ResultHashes(execution);
         var details = RunDetails.describeLocalRun(
                 labels.name(),
@@ -121,85 +103,52 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 task.source().overrides());
         try (var results = ResultDirectory.open(
                         task.directory(), task.createProvenance(graph.getManifest()), details, Set.of());
-                var ticks = new TicksWriter(task.directory(), model);
-                var tables = new OutputTables(
-                        results.getStagingDirectory(),
-                        modelsByFirstTick,
-                        ResultSelection.selectAll(scenario.getOutputFormats()),
-                        graph.getIdDictionary(),
-                        graph.getManifest().vertexCount())) {
-            execution.executeTicks(graph, threadsPerRun, LocalRun.ShardOrder.ASCENDING, totals -> {
-                ModelDefinition tickModel = execution.getModelAt(totals.tick());
-                ticks.writeTick(totals.tick(), totals.digest(), tickModel, totals.counters());
-                tables.appendEncodedTick(totals.tick(), tickModel, totals.outputs());
-                if (isVerified) {
-                    hashes.addTick(totals);
-                }
-            });
-            if (isVerified) {
-                verifyRun(task, execution, hashes.toArray());
-            }
+                var ticks = new TicksWriter(task.directory(), execution.model())) {
+            Map<String, WrittenFile> tableFiles =
+                    stageResults(task.scenario(), execution, results.getStagingDirectory(), ticks, hashes);
+            verifier.verifyRun(task, execution, hashes.toArray());
             graph.checkUnchanged();
-            results.commitResults(ticks, tables.commitFiles(scenario.getFinalTick()));
+            results.commitResults(ticks, tableFiles);
         } catch (ModelException exception) {
             throw new IOException(
                     graph.getIdDictionary().translateMessage(String.valueOf(exception.getMessage())), exception);
         }
     }
 
-    /** Follows the first execution, so that a run needs the memory of only one at a time. */
-    private void verifyRun(RunTask task, LocalExecution execution, long[] expectedHashes) throws IOException {
-        Scenario scenario = task.scenario();
-        if (scenario.getModelJarSha256().isEmpty()) {
-            int tick = Arrays.mismatch(expectedHashes, openReplayProcess().replayRun(task, threadsPerRun));
-            if (tick >= 0) {
-                graph.checkUnchanged();
-                throw new CorruptStateException("Two executions gave different results at tick " + tick);
-            }
-            return;
+    /** The first execution. It completes the tables, so that their buffers take no memory from the second. */
+    private Map<String, WrittenFile> stageResults(
+            Scenario scenario, LocalExecution execution, Path stagingDirectory, TicksWriter ticks, ResultHashes hashes)
+            throws IOException {
+        var modelsByFirstTick = new TreeMap<>(Map.of(0, execution.initialModel()));
+        modelsByFirstTick.put(execution.forkTick() + 1, execution.model());
+        boolean needsHashes = LocalVerifier.needsHashes(scenario);
+        try (var tables = new OutputTables(
+                stagingDirectory,
+                modelsByFirstTick,
+                ResultSelection.selectAll(scenario.getOutputFormats()),
+                graph.getIdDictionary(),
+                graph.getManifest().vertexCount())) {
+            execution.executeTicks(LocalRun.ShardOrder.ASCENDING, totals -> {
+                ModelDefinition tickModel = execution.getModelAt(totals.tick());
+                ticks.writeTick(totals.tick(), totals.digest(), tickModel, totals.counters());
+                tables.appendEncodedTick(totals.tick(), tickModel, totals.outputs());
+                if (needsHashes) {
+                    hashes.addTick(totals);
+                }
+            });
+            return tables.commitFiles(scenario.getFinalTick());
         }
-        if (scenario.replaysAll()) {
-            compareHashes(expectedHashes, openReplayProcess().replayRun(task, threadsPerRun));
-        }
-        // A single shard has no other order that could reveal static state.
-        if ((!scenario.replaysAll() || inputShardCount == 1)
-                && auditedJarHashes.add(scenario.getModelJarSha256().orElseThrow())) {
-            compareHashes(expectedHashes, execution.replayTicks(graph, threadsPerRun));
-        }
-    }
-
-    private void compareHashes(long[] expectedHashes, long[] actualHashes) throws IOException {
-        graph.checkUnchanged();
-        int tick = Arrays.mismatch(expectedHashes, actualHashes);
-        if (tick >= 0) {
-            throw new IOException("two executions gave different results at tick " + tick
-                    + ", so the model is not deterministic. Keep all of its mutable state in declared fields, "
-                    + "and do not iterate over hash tables.");
-        }
-    }
-
-    private synchronized ReplayProcess openReplayProcess() throws IOException {
-        if (replayProcess == null) {
-            replayProcess =
-                    new ReplayProcess(graphDirectory, graph.getManifest().contentHash());
-        }
-        return replayProcess;
     }
 
     @Override
-    public synchronized void close() {
-        if (replayProcess != null) {
-            replayProcess.close();
-        }
+    public void close() {
+        verifier.close();
         graph.close();
     }
 
-    private ModelDefinition loadModel(Scenario scenario) {
-        return ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
-    }
-
-    private long estimateMemoryBytes(ModelDefinition model, GraphManifest graph) {
-        ShardProgram program = engine.createProgram(model, graph);
+    private static long estimateMemoryBytes(
+            LocalExecution.ProgramFactory programs, ModelDefinition model, GraphManifest graph) {
+        ShardProgram program = programs.createProgram(model, graph);
         boolean hasTables =
                 !model.rowTables().isEmpty() || !model.counterTables().isEmpty();
         return IntStream.range(0, graph.shardCount())

@@ -88,6 +88,16 @@ final class MergedCsvWriter implements AutoCloseable {
         }
     }
 
+    /** Appends one row of encoded {@code fields}. The other parameters are those of {@link #appendFile}. */
+    void appendRow(List<String> fields, String keyFields, int[] fieldIndexes) throws IOException {
+        var row = new StringBuilder(keyFields);
+        for (int index : fieldIndexes) {
+            row.append(',').append(index < 0 ? "" : fields.get(index));
+        }
+        byte[] bytes = row.append('\n').toString().getBytes(UTF_8);
+        appendBytes(bytes, 0, bytes.length);
+    }
+
     /** Writes the remaining rows, and returns the file's SHA-256. */
     String finishFile() throws IOException {
         submitBuffer(0);

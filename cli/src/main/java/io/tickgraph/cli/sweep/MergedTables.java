@@ -1,8 +1,10 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.results.ResultRows;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.results.WrittenFile;
@@ -14,32 +16,67 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
 
-/** Writes {@code sweep-NAME.csv} for each output table: the rows of all runs, after the columns that identify the run. */
+/**
+ * Writes {@code sweep-NAME.csv} for each output table: the rows of all runs, after the columns that identify the run. In a
+ * counter table, each run has all {@link CounterGroups}.
+ */
 final class MergedTables {
     static final String FILE_PREFIX = "sweep-";
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
-    private record Part(String keyFields, Path file, List<TableColumn> columns) {}
+    /** @param layout null unless the file is that of a counter table */
+    private record Part(
+            String keyFields,
+            Path file,
+            List<TableColumn> columns,
+            @Nullable CounterLayout layout) {}
+
+    private record Grouping(String tableName, List<VertexAttribute> groupBy) {}
 
     private final List<TableColumn> keyColumns;
     private final Map<String, List<Part>> partsByFileName = new TreeMap<>();
+    private final Map<Grouping, CounterGroups> groupsByGrouping = new ConcurrentHashMap<>();
 
     MergedTables(List<TableColumn> keyColumns) {
         this.keyColumns = keyColumns;
     }
 
-    void addRun(String keyFields, Path runDirectory) throws IOException {
+    /**
+     * @param layouts the counter tables of the run's scenario
+     * @param omittedTableNames the tables that the scenario removes from its parent, whose run may replace a fork
+     */
+    void addRun(String keyFields, Path runDirectory, List<CounterLayout> layouts, Set<String> omittedTableNames)
+            throws IOException {
         ManifestFile manifest = readManifest(runDirectory);
-        for (String name : manifest.getFileNames()) {
-            if (name.endsWith(".csv") && !name.equals(TicksWriter.FILE_NAME)) {
-                Path file = runDirectory.resolve(name);
+        Set<String> fileNames = manifest.getFileNames();
+        for (String fileName : fileNames) {
+            String tableName = FilenameUtils.removeExtension(fileName);
+            String csvName = tableName + ".csv";
+            Path file = runDirectory.resolve(fileName);
+            CounterLayout layout = layouts.stream()
+                    .filter(candidate -> candidate.table().name().equals(tableName))
+                    .findFirst()
+                    .orElse(null);
+            // The files of a counter table cannot simply be concatenated, so it is merged in either format.
+            boolean isSource = fileName.equals(csvName)
+                    || (layout != null && ResultRows.isParquet(file) && !fileNames.contains(csvName));
+            if (isSource && !fileName.equals(TicksWriter.FILE_NAME) && !omittedTableNames.contains(tableName)) {
+                List<TableColumn> columns = manifest.getColumns(fileName);
+                if (layout != null && columns.size() != layout.countColumns()) {
+                    throw new IOException(file + " has " + columns.size() + " columns, but the first replicate has "
+                            + layout.countColumns() + ". The columns of a table must not depend on the seed.");
+                }
                 partsByFileName
-                        .computeIfAbsent(FILE_PREFIX + name, _ -> new ArrayList<>())
-                        .add(new Part(keyFields, file, manifest.getColumns(name)));
+                        .computeIfAbsent(FILE_PREFIX + csvName, _ -> new ArrayList<>())
+                        .add(new Part(keyFields, file, columns, layout));
             }
         }
     }
@@ -47,7 +84,7 @@ final class MergedTables {
     /** Writes the files to {@code directory}, and lists them in {@code manifest}. */
     void writeTables(Path directory, ManifestFile manifest) throws IOException {
         try (ProgressBar progressBar = ProgressBar.createForBytes("check tables")) {
-            checkParts(observeBytes(progressBar));
+            scanParts(observeBytes(progressBar));
         }
         List<String> names = List.copyOf(partsByFileName.keySet());
         List<WrittenFile> files;
@@ -80,16 +117,27 @@ final class MergedTables {
         };
     }
 
-    private void checkParts(LongConsumer listener) throws IOException {
+    /** Checks the hash of each file, and collects the groups of the counter tables. */
+    private void scanParts(LongConsumer listener) throws IOException {
         List<Part> parts = listParts();
         ShardTasks.mapShards(parts.size(), THREAD_COUNT, index -> {
             Path file = parts.get(index).file;
             if (!readManifest(file.resolveSibling("")).isIntact(file)) {
                 throw new IOException(file + " is missing or altered. Delete its directory and repeat the command.");
             }
+            CounterLayout layout = parts.get(index).layout;
+            if (layout != null) {
+                getGroups(layout).addFile(file, layout);
+            }
             listener.accept(Files.size(file));
             return file;
         });
+    }
+
+    private CounterGroups getGroups(CounterLayout layout) {
+        return groupsByGrouping.computeIfAbsent(
+                new Grouping(layout.table().name(), layout.table().groupBy()),
+                grouping -> new CounterGroups(grouping.groupBy));
     }
 
     private static ManifestFile readManifest(Path runDirectory) throws IOException {
@@ -104,7 +152,18 @@ final class MergedTables {
         try (var file = new PendingFile(path);
                 var csv = new MergedCsvWriter(file.getPartialPath(), TableColumn.listNames(columns), listener)) {
             for (Part part : parts) {
-                csv.appendFile(part.file, part.columns.size(), part.keyFields, union.findIndexes(part.columns));
+                int[] fieldIndexes = union.findIndexes(part.columns);
+                CounterLayout layout = part.layout;
+                if (layout == null
+                        || (!ResultRows.isParquet(part.file)
+                                && getGroups(layout).isComplete(part.file))) {
+                    csv.appendFile(part.file, part.columns.size(), part.keyFields, fieldIndexes);
+                } else {
+                    getGroups(layout)
+                            .readCompletedRows(
+                                    part.file, layout, row -> csv.appendRow(row, part.keyFields, fieldIndexes));
+                    listener.accept(Files.size(part.file));
+                }
             }
             var writtenFile = new WrittenFile(columns, csv.finishFile());
             file.commitFile();

@@ -1,10 +1,10 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.jar.ExitReporter;
-import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.server.jar.ChildJvm;
 import io.tickgraph.storage.RecordCodec;
@@ -23,7 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The second JVM of a local sweep, which executes each run of a model jar again. It maps the user's graph, serves each
+ * The second JVM of a local sweep, which replays the runs of a jar, and those with {@code verify = "all"}. It maps the user's graph, serves each
  * request on a thread of its own, and halts when its stdin closes. Thread-safe.
  */
 final class ReplayProcess implements AutoCloseable {
@@ -46,13 +46,13 @@ final class ReplayProcess implements AutoCloseable {
             this(scenario.toJson(), scenario.getModelJar());
         }
 
-        private ModelDefinition loadModel(Graph graph) {
-            return ModelLoader.loadModel(Scenario.parseJson(scenarioJson), graph.getManifest(), modelJar);
+        private Scenario parseScenario() {
+            return Scenario.parseJson(scenarioJson).withModelJar(modelJar);
         }
     }
 
     /** {@code lineage} holds a fork's parent, if any, and then the run itself. */
-    record Request(long id, List<Inputs> lineage, int forkTick, int finalTick, int threadCount) {}
+    record Request(long id, List<Inputs> lineage, int forkTick, int threadCount) {}
 
     /** {@code error} is empty after a success. */
     record Response(long id, long[] tickHashes, String error, boolean isCorruption) {}
@@ -70,16 +70,8 @@ final class ReplayProcess implements AutoCloseable {
 
     /** Executes {@code task} and returns its {@link ResultHashes}. */
     long[] replayRun(RunTask task, int threadCount) throws IOException {
-        var lineage = new ArrayList<Inputs>();
-        task.forkPoint()
-                .ifPresent(point -> lineage.add(new Inputs(point.parent().scenario())));
-        lineage.add(new Inputs(task.scenario()));
-        var request = new Request(
-                requestCount.incrementAndGet(),
-                lineage,
-                task.getForkTick(),
-                task.scenario().getFinalTick(),
-                threadCount);
+        List<Inputs> lineage = task.listLineage().stream().map(Inputs::new).toList();
+        var request = new Request(requestCount.incrementAndGet(), lineage, task.getForkTick(), threadCount);
         var response = new CompletableFuture<Response>();
         responsesById.put(request.id(), response);
         try {
@@ -153,12 +145,15 @@ final class ReplayProcess implements AutoCloseable {
             if (!graph.getManifest().contentHash().equals(expectedContentHash)) {
                 throw new IOException("The graph directory was replaced during the sweep");
             }
-            List<ModelDefinition> models = request.lineage().stream()
-                    .map(inputs -> inputs.loadModel(graph))
-                    .toList();
-            var execution =
-                    new LocalExecution(models.getFirst(), models.getLast(), request.forkTick(), request.finalTick());
-            return new Response(request.id(), execution.replayTicks(graph, request.threadCount()), "", false);
+            long[] tickHashes = new LocalExecution.Host(
+                            new ShardedEngine()::createProgram, graph, request.threadCount())
+                    .loadExecution(
+                            request.lineage().stream()
+                                    .map(Inputs::parseScenario)
+                                    .toList(),
+                            request.forkTick())
+                    .replayTicks(LocalRun.ShardOrder.DESCENDING);
+            return new Response(request.id(), tickHashes, "", false);
         } catch (IOException | RuntimeException | Error failure) {
             return new Response(
                     request.id(), new long[0], failure.toString(), failure instanceof CorruptStateException);

@@ -6,12 +6,15 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.OutputSink;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** One hash per tick of an execution, over its digest, counters and output. It does not depend on the sharding. */
 final class ResultHashes implements OutputSink {
     private final LocalExecution execution;
     private final LongStream.Builder hashes = LongStream.builder();
+    private final Set<Long> registeredGroupHashes = new HashSet<>();
     private long outputHash;
 
     ResultHashes(LocalExecution execution) {
@@ -23,6 +26,7 @@ final class ResultHashes implements OutputSink {
         for (byte[] output : totals.outputs()) {
             OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, this);
         }
+        registeredGroupHashes.clear();
         hashes.add(hashValues(Hashing.mix64(totals.digest()) + outputHash, totals.counters()));
     }
 
@@ -42,6 +46,15 @@ final class ResultHashes implements OutputSink {
         long groupHash = hashValues(table.name().hashCode(), groupValues);
         for (int index = 0; index < deltas.length; index++) {
             outputHash += deltas[index] * (Hashing.mix64(groupHash + index) | 1);
+        }
+    }
+
+    /** A registration gives a group rows. It counts once, because each shard with a vertex of the group reports it. */
+    @Override
+    public void acceptGroup(int tick, CounterTable table, long[] groupValues) {
+        long groupHash = hashValues(table.name().hashCode(), groupValues);
+        if (registeredGroupHashes.add(groupHash)) {
+            outputHash += Hashing.mix64(~groupHash);
         }
     }
 

@@ -5,6 +5,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,6 +20,13 @@ record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Pa
     /** Returns -1 unless the run is a fork. */
     int getForkTick() {
         return forkPoint.map(ForkPoint::tick).orElse(-1);
+    }
+
+    /** Returns the scenario of a fork's parent, if any, and then the run's own. */
+    List<Scenario> listLineage() {
+        return forkPoint
+                .map(point -> List.of(point.parent().scenario(), scenario))
+                .orElse(List.of(scenario));
     }
 
     Provenance createProvenance(GraphManifest graph) {

@@ -11,6 +11,8 @@ import io.tickgraph.engine.results.OutputDirectory;
 import io.tickgraph.engine.scenario.InputFileRecorder;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.FileLocks;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.InputChecks;
@@ -81,9 +83,9 @@ public final class SweepCommand implements Callable<Integer> {
         GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
         SweepModels models = SweepModels.validateSweep(sweep, graph);
         Path runsDirectory = Files.createDirectories(outputDirectory.resolve(RunStore.DIRECTORY_NAME));
-        try (var lockFile =
-                FileChannel.open(runsDirectory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (lockFile.tryLock() == null) {
+        Path lockPath = runsDirectory.resolve(".lock");
+        try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (!FileLocks.tryLock(lockFile, lockPath)) {
                 throw new InvalidInputException("Another sweep is writing to " + outputDirectory);
             }
             try (var output = OutputDirectory.lockDirectory(outputDirectory, OutputDirectory.Kind.SWEEP)) {
@@ -105,6 +107,7 @@ public final class SweepCommand implements Callable<Integer> {
             Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
             throws IOException {
         try (var backend = new LocalBackend(
+                new ShardedEngine()::createProgram,
                 graphDirectory,
                 getScratchDirectory(),
                 models,

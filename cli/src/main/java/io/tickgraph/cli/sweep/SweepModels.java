@@ -3,6 +3,7 @@ package io.tickgraph.cli.sweep;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Parameter;
@@ -110,6 +111,17 @@ final class SweepModels {
         return getModel(group, variant).counters();
     }
 
+    List<CounterTable> getCounterTables(Sweep.Group group, Sweep.Variant variant) {
+        return getModel(group, variant).counterTables();
+    }
+
+    /** Returns the names of the counter tables of a forked parent's scenario. */
+    Set<String> listCounterTableNames(Scenario scenario) {
+        return loadModel(scenario).counterTables().stream()
+                .map(CounterTable::name)
+                .collect(Collectors.toSet());
+    }
+
     @Nullable
     TickCalendar getCalendar(Sweep.Group group, Sweep.Variant variant) {
         return getModel(group, variant).calendar();
@@ -152,10 +164,26 @@ final class SweepModels {
                         case Sweep.ForkAtThreshold _ -> loadForkAtThreshold(group, variant);
                     })
                     .orElseGet(() -> loadModel(variant.scenario()));
+            if (sweep.forkRule().orElse(null) instanceof Sweep.ForkAtThreshold
+                    && (sweep.replicateCount() > 1 || sweep.groups().size() > 1)) {
+                checkNoCounterTableAdded(group, model);
+            }
             modelsByVariant.put(new VariantKey(group, variant), model);
             counterNames.addAll(listNames(model.counters()));
         } catch (InvalidInputException exception) {
             throw new InvalidInputException("Scenario '" + variant.name() + "': " + exception.getMessage(), exception);
+        }
+    }
+
+    /** The counts of a run before its fork would be unknown, so a mean would cover only the runs that forked earlier. */
+    private void checkNoCounterTableAdded(Sweep.Group group, ModelDefinition fork) {
+        Set<String> parentTableNames = listCounterTableNames(group.parent());
+        for (CounterTable table : fork.counterTables()) {
+            if (!parentTableNames.contains(table.name())) {
+                throw new InvalidInputException("it adds the counter table '" + table.name()
+                        + "' at a threshold, so each run would record other ticks, and a mean over the runs would be biased."
+                        + " Define the table in the base scenario or the top-level 'set', or fork at a 'tick'.");
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.CsvWriter;
 import io.tickgraph.engine.results.ManifestFile;
@@ -12,9 +13,11 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -86,6 +89,7 @@ final class SweepTables {
             Sweep.Variant variant = group.variants().get(index);
             String keyFields = encodeKeyFields(group, variant);
             writeRuns(runsCsv, keyFields, runsByVariant.get(index));
+            addMergedRuns(keyFields, group, variant, runsByVariant.get(index));
             Map<String, CounterSamples> samples =
                     writeTicks(ticksCsv, keyFields, group, variant, runsByVariant.get(index), plottedTicks);
             Map<String, CounterSummary> counters = new LinkedHashMap<>();
@@ -176,9 +180,30 @@ final class SweepTables {
         }
     }
 
-    private void writeRuns(CsvWriter csv, String keyFields, List<SweepRun> runs) throws IOException {
+    private void addMergedRuns(String keyFields, Sweep.Group group, Sweep.Variant variant, List<SweepRun> runs)
+            throws IOException {
+        List<CounterTable> tables = models.getCounterTables(group, variant);
+        Set<String> parentTableNames =
+                sweep.forkRule().isPresent() ? models.listCounterTableNames(group.parent()) : Set.of();
+        var removedTableNames = new HashSet<>(parentTableNames);
+        tables.forEach(table -> removedTableNames.remove(table.name()));
         for (SweepRun run : runs) {
-            mergedTables.addRun(keyFields + "," + run.replicate() + "," + run.seed(), run.directory());
+            List<CounterLayout> layouts = tables.stream()
+                    .map(table -> new CounterLayout(
+                            table,
+                            parentTableNames.contains(table.name())
+                                    ? 0
+                                    : run.forkTick().orElse(-1) + 1,
+                            variant.scenario().getFinalTick(),
+                            models.getCalendar(group, variant)))
+                    .toList();
+            mergedTables.addRun(
+                    keyFields + "," + run.replicate() + "," + run.seed(), run.directory(), layouts, removedTableNames);
+        }
+    }
+
+    private static void writeRuns(CsvWriter csv, String keyFields, List<SweepRun> runs) throws IOException {
+        for (SweepRun run : runs) {
             writeRunKey(csv, keyFields, run);
             csv.writeEncoded(
                     run.forkTick().isPresent() ? Integer.toString(run.forkTick().getAsInt()) : "");

@@ -204,7 +204,9 @@ class CheckCommandTest {
                     "normal",
                     -1,
                     "",
-                    List.of());
+                    List.of(),
+                    List.of(),
+                    "");
         }
         Matcher range = TICK_RANGE.matcher(uri);
         if (!range.find()) {

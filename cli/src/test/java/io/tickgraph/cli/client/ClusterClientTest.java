@@ -29,6 +29,7 @@ import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
 import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.api.VerificationStatus;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -396,6 +398,29 @@ class ClusterClientTest {
         assertEquals("", downloadWarning(directory, "", null));
     }
 
+    @Test
+    void writesTableOnlyOnceItsTicksAreVerified(@TempDir Path directory) throws IOException {
+        var pending = new VerificationStatus(2, "Ticks are deferred");
+        String url = startRunServer(directory, -1, "", pending, pending, new VerificationStatus(9, ""));
+        RunStatus status = ApiJson.MAPPER.readValue(
+                "{\"state\": \"RUNNING\", \"committed_tick\": 12, \"verified_tick\": 2, \"first_suspect_tick\": -1}",
+                RunStatus.class);
+        var messages = new ArrayList<String>();
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            RunResults.WrittenTable table = new RunResults(client, 7)
+                    .selectTable("transitions")
+                    .selectTicks("0", "8")
+                    .writeTable(
+                            status,
+                            Files.createDirectory(directory.resolve("table")),
+                            TransferListener.NONE,
+                            messages::add);
+
+            assertEquals(List.of("Ticks are deferred"), messages);
+            assertEquals(8, table.extent().lastTick());
+        }
+    }
+
     /** Writes the results, or only the table {@code tableName}, and returns the warning of {@code run.json}. */
     private String downloadWarning(Path directory, String outputReason, @Nullable String tableName) throws IOException {
         try (var client = new ClusterClient(createClusterFile(startRunServer(directory, -1, outputReason)))) {
@@ -410,8 +435,11 @@ class ClusterClientTest {
                 .asText();
     }
 
-    /** Returns the URL of a server whose run 7 has failed after tick 12. It lists only tick 0. */
-    private String startRunServer(Path directory, int firstSuspectTick, String outputReason) throws IOException {
+    /** Returns the URL of a server whose run 7 has failed after tick 12. It lists only tick 0, and returns {@code verifications} in turn. */
+    private String startRunServer(
+            Path directory, int firstSuspectTick, String outputReason, VerificationStatus... verifications)
+            throws IOException {
+        var verificationQueue = new ArrayDeque<>(List.of(verifications));
         GraphManifest graph =
                 new GraphGenerator(GeneratorSpec.of(Profile.UNIFORM, 100, 1, 1)).writeGraph(directory.resolve("graph"));
         var segment = new RunInputs.Segment(0, Scenario.parseToml(EPIDEMIC_TOML).toJson(), null, 7, new byte[0]);
@@ -425,11 +453,15 @@ class ClusterClientTest {
                 graph.graphId(),
                 graph.toJson(),
                 "7",
-                "{\"state\": \"FAILED\", \"committed_tick\": 12, \"first_suspect_tick\": " + firstSuspectTick + "}");
+                "{\"state\": \"FAILED\", \"committed_tick\": 12, \"verified_tick\": 12, \"first_suspect_tick\": "
+                        + firstSuspectTick + "}");
         return startServer(exchange -> sendResponse(
                 exchange,
                 200,
-                bodiesByName.getOrDefault(exchange.getRequestURI().getPath().replaceFirst(".*/", ""), "{}")));
+                exchange.getRequestURI().getPath().contains("/verification/")
+                        ? ApiJson.MAPPER.writeValueAsString(verificationQueue.remove())
+                        : bodiesByName.getOrDefault(
+                                exchange.getRequestURI().getPath().replaceFirst(".*/", ""), "{}")));
     }
 
     /** Returns the messages of a download whose first status has no suspect tick. */
@@ -437,7 +469,8 @@ class ClusterClientTest {
             throws IOException {
         String url = startRunServer(directory, firstSuspectTick, outputReason);
         RunStatus earlierStatus = ApiJson.MAPPER.readValue(
-                "{\"state\": \"RUNNING\", \"committed_tick\": 12, \"first_suspect_tick\": -1}", RunStatus.class);
+                "{\"state\": \"RUNNING\", \"committed_tick\": 12, \"verified_tick\": 12, \"first_suspect_tick\": -1}",
+                RunStatus.class);
         try (var client = new ClusterClient(createClusterFile(url))) {
             RunResults results =
                     new RunResults(client, 7).selectTable("transitions").selectTicks("0", "10");

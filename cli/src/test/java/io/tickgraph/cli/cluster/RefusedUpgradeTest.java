@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
@@ -82,7 +83,7 @@ class RefusedUpgradeTest {
                 new byte[0],
                 10,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[1],
                 new long[1],
                 Optional.empty());

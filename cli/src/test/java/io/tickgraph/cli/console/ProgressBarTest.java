@@ -26,6 +26,24 @@ class ProgressBarTest {
     }
 
     @Test
+    void ignoresTheBurstOfDelayedCommits() {
+        try (ProgressBar bar = createBar(false)) {
+            bar.setProgress(0, 2000);
+            nowSeconds = 60;
+            bar.setProgress(1, 2000);
+            for (nowSeconds = 61; nowSeconds <= 70; nowSeconds++) {
+                bar.setProgress(10 * nowSeconds, 2000);
+            }
+        }
+        assertEquals("""
+                tick 1/2000 [--------------------] 0.0 ticks/s, 33:19:00 left
+                tick 650/2000 [######--------------] 10.0 ticks/s, 2:15 left
+                tick 700/2000 [#######-------------] 10.0 ticks/s, 2:10 left
+                tick 700/2000 [#######-------------] 10.0 ticks/s, 2:10 left
+                """, output.toString(UTF_8));
+    }
+
+    @Test
     void overwritesBarWithSanitizedMessageOnTerminal() {
         ProgressBar bar = createBar(true);
         nowSeconds = 1;

@@ -19,7 +19,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.IdDictionary;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.RunStatus;
@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,15 +95,25 @@ class ClusterCommandsTest {
                 .contains("0..40"));
     }
 
+    /** The outage lasts until the retry timeout has expired twice. */
     @Test
     void runOutlastsOutageBeforeItsSubmission() throws Exception {
-        var postCount = new AtomicLong();
+        var command = new CompletableFuture<CommandRunner.Execution>();
         try (var _ = new InterceptingProxy(
-                directory, request -> !request.startsWith("POST") || postCount.incrementAndGet() > 2)) {
-            String run = cli.assertSuccess(
-                    "run sir.toml --graph graph --set ticks=1 --cluster proxy.json --retry-timeout 0");
+                directory, request -> !request.startsWith("POST") || countExpiredTimeouts(command.join()) >= 2)) {
+            command.complete(cli.startCommand(
+                    "run sir.toml --graph graph --set ticks=1 --cluster proxy.json --retry-timeout 10"));
+            String run = command.join().assertExitStatus(0);
+            assertTrue(countExpiredTimeouts(command.join()) >= 2);
             cli.assertSuccess("delete " + run + CLUSTER);
         }
+    }
+
+    private static long countExpiredTimeouts(CommandRunner.Execution command) throws IOException {
+        return command.readErrors()
+                .lines()
+                .filter(line -> line.startsWith("Still waiting. No coordinator completed the request within"))
+                .count();
     }
 
     @Test
@@ -163,7 +174,7 @@ class ClusterCommandsTest {
             long runId = Long.parseLong(completedRun);
             Map<String, Long> bytesByTable = client.getOutputs(runId).parts().stream()
                     .collect(Collectors.groupingBy(
-                            Archive.OutputPart::tableName,
+                            Artifacts.OutputPart::tableName,
                             Collectors.summingLong(part -> part.blob().sizeBytes())));
             assertEquals(Set.of("transitions", "counts_by_region"), bytesByTable.keySet());
 

@@ -194,7 +194,10 @@ public final class DeclaredPlan implements GlobalPlan {
     public long estimateSetupTermBytes(long[] globals) {
         return Long.BYTES
                 * ((long) findIncompleteSamples(globals).length * SampleSelection.BIN_COUNT
-                        + censuses.countBins(globals));
+                        + censuses.countBins(globals)
+                        + selections.stream()
+                                .mapToLong(state -> state.countSummands(globals))
+                                .sum());
     }
 
     @Override

@@ -53,6 +53,11 @@ public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, long[] pr
         return SampleSelection.getSelectedCount(globals, plan.getSampleOffset(sample.index()));
     }
 
+    /** Returns an upper bound on the ranks of the members of {@code sample}. */
+    public long getMaxSampleRank(Sample sample) {
+        return SampleSelection.getMaxRank(globals, plan.getSampleOffset(sample.index()));
+    }
+
     public int findEmptyGroup(Census census) {
         return plan.getCensuses().findEmptyGroup(globals, census);
     }

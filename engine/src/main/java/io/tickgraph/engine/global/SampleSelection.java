@@ -27,7 +27,11 @@ final class SampleSelection {
     }
 
     static boolean isSelected(long[] globals, int offset, long rank) {
-        return rank <= (globals[offset + BOUND] ^ Long.MIN_VALUE) && getSelectedCount(globals, offset) > 0;
+        return rank <= getMaxRank(globals, offset) && getSelectedCount(globals, offset) > 0;
+    }
+
+    static long getMaxRank(long[] globals, int offset) {
+        return globals[offset + BOUND] ^ Long.MIN_VALUE;
     }
 
     /** Returns the histogram bin of {@code rank} in the next round, or -1 if an earlier round has decided it. */

@@ -50,6 +50,11 @@ public record SelectionState(Selection selection, int offset) {
         return false;
     }
 
+    /** Returns the number of this selection's summands in the next round. */
+    int countSummands(long[] globals) {
+        return needsRound(globals) ? getCountLength(globals) + 1 + 2 * getWordCount() : 0;
+    }
+
     /** Returns false in the first round. */
     public boolean isCounted(long[] globals) {
         return globals[offset + IS_COUNTED] != 0;

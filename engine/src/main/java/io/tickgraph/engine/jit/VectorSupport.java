@@ -21,7 +21,7 @@ public final class VectorSupport {
         return ScopedValue.where(OVERRIDE, hasWideVectors).call(factory::get);
     }
 
-    private static int readVectorBytes() {
+    static int readVectorBytes() {
         try {
             return Integer.parseInt(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                     .getVMOption("MaxVectorSize")

@@ -1,7 +1,5 @@
 package io.tickgraph.engine.local;
 
-import io.tickgraph.api.Hashing;
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.SetupTerm;
@@ -10,6 +8,7 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.local.SentBatches.Outbox;
 import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
@@ -25,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /** Executes all shards of a run in this process, without logs or replicas. Not thread-safe. */
 public final class LocalRun implements AutoCloseable {
@@ -39,7 +37,7 @@ public final class LocalRun implements AutoCloseable {
     private final long[] digests;
     private GlobalPlan plan;
     private long[] globals;
-    private List<Outbox> outboxes = List.of();
+    private SentBatches sentBatches;
     private int nextTick;
 
     /** The value of {@link #hashRunState} after the last modification. */
@@ -49,24 +47,6 @@ public final class LocalRun implements AutoCloseable {
     public enum ShardOrder {
         ASCENDING,
         DESCENDING
-    }
-
-    private record Outbox(int sourceShard, BatchSet batches, long checksum) {
-        Outbox(int sourceShard, BatchSet batches) {
-            this(sourceShard, batches, computeChecksum(batches));
-        }
-
-        void verifyChecksum() {
-            if (checksum != computeChecksum(batches)) {
-                throw new CorruptStateException(sourceShard, "outbox");
-            }
-        }
-
-        private static long computeChecksum(BatchSet batches) {
-            var crc = new CRC32C();
-            crc.update(batches.data());
-            return Hashing.mix64(crc.getValue()) + Checksums.weighInts(batches.offsets());
-        }
     }
 
     /** Creates a run before tick 0. {@code shardFiles} must stay mapped until it is closed. */
@@ -81,6 +61,7 @@ public final class LocalRun implements AutoCloseable {
         executors = new ShardExecutor[shardFiles.size()];
         nextWakeTicks = new int[executors.length];
         digests = new long[executors.length];
+        sentBatches = new SentBatches(List.of(), executors.length);
         // Like a coordinator, evaluate the stored form of the plan.
         plan = DeclaredPlan.decodePlan(program.getGlobalPlan().encodePlan());
         globals = plan.createInitialGlobals();
@@ -139,21 +120,24 @@ public final class LocalRun implements AutoCloseable {
         long[] shardGlobals = plan.selectShardGlobals(globals);
         var results = new TickResult[shards.length];
         var sentOutboxes = new Outbox[shards.length];
-        boolean[] hasBatch = new boolean[executors.length];
+
         pool.runTasks(shards.length, index -> {
             executors[shards[index]].setCrossChecking(isCrossChecking);
-            results[index] = executors[shards[index]].executeTick(tick, shardGlobals, gatherInbox(shards[index]));
+            results[index] =
+                    executors[shards[index]].executeTick(tick, shardGlobals, sentBatches.gatherInbox(shards[index]));
             sentOutboxes[index] = new Outbox(shards[index], results[index].outbox());
-            markDestinations(results[index].outbox(), hasBatch);
+
             executors[shards[index]].prepareNextTick(); // While the shard is still in this core's cache.
         });
         verifyOutboxes();
         verifyRunState();
-        outboxes = Arrays.stream(sentOutboxes)
-                .filter(outbox -> outbox.batches.data().length > 0)
-                .toList();
+        sentBatches = new SentBatches(
+                Arrays.stream(sentOutboxes)
+                        .filter(outbox -> outbox.batches().getBatchCount() > 0)
+                        .toList(),
+                executors.length);
         TickTotals totals = applyResults(tick, shards, List.of(results));
-        Arrays.setAll(nextWakeTicks, shard -> hasBatch[shard] ? tick + 1 : nextWakeTicks[shard]);
+        Arrays.setAll(nextWakeTicks, shard -> sentBatches.hasBatchFor(shard) ? tick + 1 : nextWakeTicks[shard]);
         nextTick++;
         runStateHash = hashRunState();
         return totals;
@@ -188,12 +172,16 @@ public final class LocalRun implements AutoCloseable {
     }
 
     private void executeSetupRound() {
-        long[][] terms = new long[executors.length][];
+        var merged = new SetupTerm();
         pool.runTasks(executors.length, shard -> {
             executors[shard].setCrossChecking(isCrossChecking);
-            terms[shard] = executors[shard].computeSetup(globals);
+            long[] term = executors[shard].computeSetup(globals);
+            // The terms of all shards together could exceed the heap.
+            synchronized (merged) {
+                merged.addTerm(term);
+            }
         });
-        replaceGlobals(plan.applySetup(globals, SetupTerm.mergeTerms(List.of(terms))));
+        replaceGlobals(plan.applySetup(globals, merged.encodeTerm()));
     }
 
     private void replaceGlobals(long[] newGlobals) {
@@ -219,52 +207,11 @@ public final class LocalRun implements AutoCloseable {
 
     /** Must follow the last use of the outboxes. */
     private void verifyOutboxes() {
-        if (sumBatchBytes() < MIN_PARALLEL_CHECKSUM_BYTES) {
+        List<Outbox> outboxes = sentBatches.getOutboxes();
+        if (sentBatches.sumBatchBytes() < MIN_PARALLEL_CHECKSUM_BYTES) {
             outboxes.forEach(Outbox::verifyChecksum);
         } else {
             pool.runTasks(outboxes.size(), index -> outboxes.get(index).verifyChecksum());
-        }
-    }
-
-    private long sumBatchBytes() {
-        return outboxes.stream()
-                .mapToLong(outbox -> outbox.batches.data().length)
-                .sum();
-    }
-
-    private BatchSet gatherInbox(int shard) {
-        int[] offsets = new int[executors.length + 1];
-        for (Outbox outbox : outboxes) {
-            offsets[outbox.sourceShard + 1] = outbox.batches.getSizeBytes(shard);
-        }
-        for (Outbox outbox : outboxes) {
-            // Loads that overlap their cache misses, unlike the copies below. The stored value is not used.
-            offsets[0] += outbox.batches.data()[Math.max(0, outbox.batches.offsets()[shard + 1] - 1)]
-                    + outbox.batches.data()[Math.max(0, outbox.batches.offsets()[shard] - 1)];
-        }
-        offsets[0] = 0;
-        for (int source = 0; source < executors.length; source++) {
-            offsets[source + 1] = Math.addExact(offsets[source + 1], offsets[source]);
-        }
-        byte[] data = new byte[offsets[executors.length]];
-        for (Outbox outbox : outboxes) {
-            BatchSet batches = outbox.batches;
-            System.arraycopy(
-                    batches.data(),
-                    batches.offsets()[shard],
-                    data,
-                    offsets[outbox.sourceShard],
-                    batches.getSizeBytes(shard));
-        }
-        return new BatchSet(data, offsets);
-    }
-
-    private static void markDestinations(BatchSet outbox, boolean[] hasBatch) {
-        for (int shard = 0; shard < hasBatch.length; shard++) {
-            // Threads only ever store true; reading first avoids contention on the cache line.
-            if (!hasBatch[shard] && outbox.getSizeBytes(shard) > 0) {
-                hasBatch[shard] = true;
-            }
         }
     }
 
@@ -283,7 +230,7 @@ public final class LocalRun implements AutoCloseable {
                 results.stream().mapToLong(TickResult::signalsSent).sum(),
                 results.stream().mapToLong(TickResult::signalsApplied).sum(),
                 shards.length,
-                sumBatchBytes(),
+                sentBatches.sumBatchBytes(),
                 results.stream()
                         .map(TickResult::output)
                         .filter(output -> output.length > 0)

@@ -103,6 +103,22 @@ public final class ByteWriter {
         size = position;
     }
 
+    /** Writes the low {@code bitCounts} of the first {@code count} of {@code words}. Each is a multiple of 8 in 0..64. */
+    public void writeWords(long[] words, long[] bitCounts, int count) {
+        byte[] output = reserveBytes((long) count * Long.BYTES);
+        long offset = NativeMemory.BYTE_ARRAY_OFFSET + size;
+        for (int index = 0; index < count; index++) {
+            UnsafeApi.putLong(output, offset, words[index]);
+            offset += bitCounts[index] >>> 3;
+        }
+        size = (int) (offset - NativeMemory.BYTE_ARRAY_OFFSET);
+    }
+
+    /** Appends the content of {@code other}. */
+    public void writeContent(ByteWriter other) {
+        writeBytes(other.data, 0, other.size);
+    }
+
     /** Returns the position after the varint. */
     private static int storeSigned(byte[] output, int start, long value) {
         int position = start;

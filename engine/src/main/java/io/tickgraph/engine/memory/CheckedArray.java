@@ -1,5 +1,6 @@
 package io.tickgraph.engine.memory;
 
+import io.tickgraph.engine.jit.VectorApi;
 import io.tickgraph.graph.Prefetcher;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
@@ -24,6 +25,9 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     /** Non-zero for each page that was accessed since its last verification. Padded to whole 64-bit words. */
     private final byte[] accessFlags;
+
+    /** What bulk writes have added to the sum of the accessed pages' checksums. {@link #isIntact} distributes it. */
+    private long pendingDifference;
 
     private boolean tracksAccesses;
 
@@ -97,6 +101,52 @@ public class CheckedArray extends NativeArray implements CheckedState {
     }
 
     /**
+     * Moves those of {@code count} {@code indexes}, in any order, whose element has the flag 1 to the front, and returns their
+     * number. The length of {@code flags} must be a power of two.
+     */
+    public final int retainFlagged(int[] indexes, int count, int[] flags) {
+        prepareScatteredReads(indexes, count);
+        long address = getAddress(0);
+        long strideBytes = getAddress(1) - address;
+        long mask = getValueMask() & (flags.length - 1);
+        long retainedCount = 0;
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            NativeMemory.setElement(indexes, retainedCount, index);
+            retainedCount += NativeMemory.getElement(flags, UnsafeApi.getLong(address + index * strideBytes) & mask);
+        }
+        return (int) retainedCount;
+    }
+
+    /** Checks, marks and prefetches the elements at {@code count} {@code indexes} in any order, for calls of {@link #get}. */
+    public final void prepareScatteredReads(int[] indexes, int count) {
+        int signs = 0;
+        for (int position = 0; position < count; position++) {
+            signs |= indexes[position] | (length - 1 - indexes[position]);
+        }
+        if (signs < 0) {
+            throw new IndexOutOfBoundsException("An index is outside 0.." + (length - 1));
+        }
+        if (prefetchIfDense(count)) {
+            markAccessed(0, length);
+            return;
+        }
+        for (int position = 0; position < count; position++) {
+            markAccessed(indexes[position]);
+        }
+    }
+
+    /** Prefetches the whole array if that costs less than the cache misses of {@code readCount} reads, and returns whether it has. */
+    public final boolean prefetchIfDense(int readCount) {
+        long sizeBytes = (long) length << getSizeShift();
+        boolean isDense = isAllocated() && sizeBytes < (long) readCount * MAX_STREAMED_BYTES_PER_ELEMENT;
+        if (isDense) {
+            Prefetcher.getCurrent().touchRange(getAddress(0), (int) sizeBytes);
+        }
+        return isDense;
+    }
+
+    /**
      * Stores {@code newValues} at {@code count} ascending {@code indexes} of the allocated array, and the previous
      * values in {@code oldValues}. The new values must fit the elements, and {@code count} must be positive.
      */
@@ -104,36 +154,44 @@ public class CheckedArray extends NativeArray implements CheckedState {
         long address = getAddress(0);
         // A constant size shift gives each loop a single load and store of that size.
         switch (getSizeShift()) {
-            case 0 -> exchangeBytes(address, checksums, indexes, oldValues, newValues, count);
-            case 1 -> exchangeChars(address, checksums, indexes, oldValues, newValues, count);
+            case 0 -> exchangeBytes(address, indexes, oldValues, newValues, count);
+            case 1 -> exchangeChars(address, indexes, oldValues, newValues, count);
             case 2 -> exchangeInts(address, checksums, indexes, oldValues, newValues, count);
             default -> exchangeLongs(indexes, oldValues, newValues, count);
+        }
+        if (getSizeShift() < 2) {
+            pendingDifference += weighChanges(getSizeShift(), indexes, oldValues, newValues, count);
         }
         markElements(indexes, count);
     }
 
-    private static void exchangeBytes(
-            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+    private static void exchangeBytes(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
         for (int position = 0; position < count; position++) {
-            int index = indexes[position];
-            long oldValue = Byte.toUnsignedLong(UnsafeApi.getByte(address + index));
-            pageChecksums[index >>> PAGE_SHIFT] += Checksums.weighPart(index, newValues[position] - oldValue);
-            UnsafeApi.putByte(address + index, (byte) newValues[position]);
-            oldValues[position] = oldValue;
+            long element = address + indexes[position];
+            oldValues[position] = Byte.toUnsignedLong(UnsafeApi.getByte(element));
+            UnsafeApi.putByte(element, (byte) newValues[position]);
         }
     }
 
-    private static void exchangeChars(
-            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+    private static void exchangeChars(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
         for (int position = 0; position < count; position++) {
-            int index = indexes[position];
-            long element = address + (long) index * Character.BYTES;
-            long oldValue = UnsafeApi.getChar(element);
-            pageChecksums[index >>> PAGE_SHIFT] +=
-                    Checksums.weighPart((long) index * Character.BYTES, newValues[position] - oldValue);
+            long element = address + (long) indexes[position] * Character.BYTES;
+            oldValues[position] = UnsafeApi.getChar(element);
             UnsafeApi.putChar(element, (char) newValues[position]);
-            oldValues[position] = oldValue;
         }
+    }
+
+    /** The JIT compiler vectorizes this sum, but no addition to the checksum of each element's page. */
+    private static long weighChanges(int sizeShift, int[] indexes, long[] oldValues, long[] newValues, int count) {
+        int vectorCount = VectorApi.countVectorized(count);
+        long sum = vectorCount == 0
+                ? 0
+                : ChecksumsSimd.weighChanges(sizeShift, indexes, oldValues, newValues, vectorCount);
+        for (int position = vectorCount; position < count; position++) {
+            sum += Checksums.weighPart(
+                    (long) indexes[position] << sizeShift, newValues[position] - oldValues[position]);
+        }
+        return sum;
     }
 
     private static void exchangeInts(
@@ -196,6 +254,18 @@ public class CheckedArray extends NativeArray implements CheckedState {
         }
     }
 
+    /**
+     * Scans the accessed pages of the elements {@code start..end-1} now, so that {@link #isIntact} reports their errors without
+     * loading them again. The caller must mark what it reads afterwards.
+     */
+    public final void scanAccessedPages(int start, int end) {
+        for (int page = start >>> PAGE_SHIFT, endPage = Math.ceilDiv(end, PAGE_SIZE); page < endPage; page++) {
+            if (accessFlags[page] != 0) {
+                settlePage(page);
+            }
+        }
+    }
+
     private boolean isDense(int[] indexes, int count) {
         return count >= MIN_DENSE_COUNT && getSpanBytes(indexes, count) < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT;
     }
@@ -226,6 +296,19 @@ public class CheckedArray extends NativeArray implements CheckedState {
         }
     }
 
+    /** Like {@link #initializeRange} for any elements. A corrupt page remains detectably corrupt. */
+    protected final void replaceRange(int firstIndex, long[] values, int count) {
+        int firstPage = firstIndex >>> PAGE_SHIFT;
+        int endPage = Math.ceilDiv(firstIndex + count, PAGE_SIZE);
+        for (int page = firstPage; page < endPage; page++) {
+            checksums[page] -= sumPage(page);
+        }
+        NativeMemory.putAllTruncated(getAddress(firstIndex), getSizeShift(), count, values);
+        for (int page = firstPage; page < endPage; page++) {
+            checksums[page] += sumPage(page);
+        }
+    }
+
     /** Moves the values to elements of at least {@code elementBytes}. A corrupt page remains detectably corrupt. */
     public final void widenElements(int elementBytes) {
         long oldAddress = getAddress(0);
@@ -243,7 +326,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     /** Returns what {@link #sumTerms} gives for all elements if none is corrupt. */
     public final long sumChecksums() {
-        return Arrays.stream(checksums).sum();
+        return Arrays.stream(checksums).sum() + pendingDifference;
     }
 
     /** Returns the checksum of {@code values[start..end)} as elements of {@code 1 << sizeShift} bytes, with {@code values[0]} at {@code firstIndex}. */
@@ -266,13 +349,13 @@ public class CheckedArray extends NativeArray implements CheckedState {
         for (int firstPage = 0; firstPage < accessFlags.length; firstPage += Long.BYTES) {
             for (long flags = (long) ByteWriter.LONG_VIEW.get(accessFlags, firstPage); flags != 0; flags &= flags - 1) {
                 int page = firstPage + Long.numberOfTrailingZeros(flags) / Byte.SIZE;
-                if (page >= checksums.length || sumPage(page) != checksums[page]) {
+                if (page >= checksums.length) {
                     return false;
                 }
-                accessFlags[page] = 0;
+                settlePage(page);
             }
         }
-        return true;
+        return pendingDifference == 0;
     }
 
     @Override
@@ -283,6 +366,14 @@ public class CheckedArray extends NativeArray implements CheckedState {
             ensureAllocated();
             put(index, get(index) ^ (1L << (bitIndex % elementBits)));
         }
+    }
+
+    /** Moves any error of {@code page} to {@link #pendingDifference}. */
+    private void settlePage(int page) {
+        long checksum = sumPage(page);
+        pendingDifference -= checksum - checksums[page];
+        checksums[page] = checksum;
+        accessFlags[page] = 0;
     }
 
     private long sumPage(int page) {

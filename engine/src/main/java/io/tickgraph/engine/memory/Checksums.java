@@ -1,6 +1,7 @@
 package io.tickgraph.engine.memory;
 
 import io.tickgraph.api.Hashing;
+import io.tickgraph.engine.jit.VectorApi;
 import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
 
@@ -45,8 +46,9 @@ public final class Checksums {
 
     /** Returns the checksum of {@code words[start..end)}, where {@code words[0]} has the index {@code baseIndex}. */
     public static long weighWords(long baseIndex, long[] words, int start, int end) {
-        long sum = 0;
-        for (int index = start; index < end; index++) {
+        int vectorCount = VectorApi.countVectorized(end - start);
+        long sum = vectorCount <= 0 ? 0 : ChecksumsSimd.weighWords(baseIndex + start, words, start, vectorCount);
+        for (int index = start + vectorCount; index < end; index++) {
             sum += weighWord(baseIndex + index, words[index]);
         }
         return sum;
@@ -58,8 +60,9 @@ public final class Checksums {
 
     /** Like {@link #weighWords}, for 32-bit values. */
     public static long weighInts(long baseIndex, int[] values, int start, int end) {
-        long sum = 0;
-        for (int index = start; index < end; index++) {
+        int vectorCount = 2 * VectorApi.countVectorized((end - start) / 2);
+        long sum = vectorCount <= 0 ? 0 : ChecksumsSimd.weighInts(baseIndex + start, values, start, vectorCount);
+        for (int index = start + vectorCount; index < end; index++) {
             sum += weighInt(baseIndex + index, values[index]);
         }
         return sum;
@@ -71,8 +74,9 @@ public final class Checksums {
 
     /** Returns the checksum of {@code wordCount} words at {@code address}, of which the first has the index {@code baseIndex}. */
     public static long weighMemory(long baseIndex, long address, long wordCount) {
-        long sum = 0;
-        for (long index = 0; index < wordCount; index++) {
+        int vectorCount = VectorApi.countVectorized((int) Math.min(wordCount, Integer.MAX_VALUE));
+        long sum = vectorCount == 0 ? 0 : ChecksumsSimd.weighMemory(baseIndex, address, vectorCount);
+        for (long index = vectorCount; index < wordCount; index++) {
             sum += weighWord(baseIndex + index, UnsafeApi.getLong(address + index * Long.BYTES));
         }
         return sum;

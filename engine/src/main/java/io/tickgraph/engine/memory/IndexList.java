@@ -43,6 +43,19 @@ public final class IndexList {
         writeBits(base, bits, resize(position + Long.bitCount(bits)), position);
     }
 
+    /** Replaces the content with the indexes of the set bits of {@code words[0..count)}. */
+    public void listBits(long[] words, int count) {
+        size = 0;
+        for (int first = 0; first < count; first += Long.SIZE) {
+            int position = size;
+            int[] output = resize(position + Long.SIZE * Long.SIZE);
+            for (int index = first, end = Math.min(count, first + Long.SIZE); index < end; index++) {
+                position = writeBits(index * Long.SIZE, words[index], output, position);
+            }
+            size = position;
+        }
+    }
+
     /** Calls {@link #appendBits} for each of {@code words[0..count)}, which usually have at most two bits. */
     public void appendSparseWords(int firstBase, long[] words, int count) {
         int position = size;

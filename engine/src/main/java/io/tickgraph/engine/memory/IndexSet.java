@@ -1,7 +1,7 @@
 package io.tickgraph.engine.memory;
 
+import io.tickgraph.engine.jit.VectorApi;
 import java.util.Arrays;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +12,9 @@ public final class IndexSet implements CheckedState {
     public static final int WORD_SHIFT = 6;
     public static final int REGION_SHIFT = 2 * WORD_SHIFT;
     public static final int REGION_SIZE = 1 << REGION_SHIFT;
+
+    /** From so many non-empty words, a loop over a whole region is faster than one over them. */
+    private static final int MIN_DENSE_WORD_COUNT = 16;
 
     private final long[] words;
 
@@ -45,13 +48,6 @@ public final class IndexSet implements CheckedState {
     /** Returns 1 for a member and 0 otherwise. */
     public int getBit(int index) {
         return (int) (words[index >>> WORD_SHIFT] >>> index) & 1;
-    }
-
-    /** Like {@link #getBit} without a bounds check, for an index that has been a member of a set of this capacity. */
-    public long getBitUnchecked(long index) {
-        return (UnsafeApi.getLong(words, NativeMemory.LONG_ARRAY_OFFSET + (index >>> WORD_SHIFT) * Long.BYTES)
-                        >>> index)
-                & 1;
     }
 
     public void add(int index) {
@@ -164,12 +160,22 @@ public final class IndexSet implements CheckedState {
 
     /** Calls {@link #addWord} with {@code bits[0..count)} for the first words of a region. */
     public void addRegion(int region, long[] bits, int count) {
+        addRegion(region, bits, 0, count);
+    }
+
+    private void addRegion(int region, long[] bits, int start, int count) {
         int firstWord = region << WORD_SHIFT;
         long difference = 0;
         long summaryBits = 0;
-        for (int offset = 0; offset < count; offset++) {
-            difference += setBits(words, firstWord + offset, bits[offset]);
-            summaryBits |= testNonZero(bits[offset]) << offset;
+        int vectorCount = VectorApi.countVectorized(count);
+        if (vectorCount > 0) {
+            difference -= ChecksumsSimd.weighWords(firstWord, words, firstWord, vectorCount);
+            summaryBits = ChecksumsSimd.setBits(words, firstWord, bits, start, vectorCount);
+            difference += ChecksumsSimd.weighWords(firstWord, words, firstWord, vectorCount);
+        }
+        for (int offset = vectorCount; offset < count; offset++) {
+            difference += setBits(words, firstWord + offset, bits[start + offset]);
+            summaryBits |= testNonZero(bits[start + offset]) << offset;
         }
         checksum += difference + setBits(summary, region, summaryBits);
     }
@@ -209,17 +215,18 @@ public final class IndexSet implements CheckedState {
         return count;
     }
 
-    /** Replaces the members with the indexes outside {@code excluded}, up to the end of the last word. */
-    public void setComplement(IndexSet excluded) {
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            checksum += replaceWord(words, wordIndex, ~excluded.words[wordIndex]);
-        }
-        updateRegions(0, summary.length);
-    }
-
     /** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
-        addDifference(other, this);
+        for (int region = 0; region < summary.length; region++) {
+            int firstWord = region << WORD_SHIFT;
+            if (Long.bitCount(other.summary[region]) >= MIN_DENSE_WORD_COUNT) {
+                addRegion(region, other.words, firstWord, Math.min(Long.SIZE, words.length - firstWord));
+                continue;
+            }
+            for (long bits = other.summary[region]; bits != 0; bits &= bits - 1) {
+                addWord(getWordIndex(region, bits), other.words[getWordIndex(region, bits)]);
+            }
+        }
     }
 
     /** Adds the members of {@code included} that are not in {@code excluded}. All sets have the same capacity. */
@@ -293,12 +300,17 @@ public final class IndexSet implements CheckedState {
     public void clear() {
         for (int region = 0; region < summary.length; region++) {
             long bits = summary[region];
-            if (bits != 0) {
-                int end = getEndWord(region, bits);
-                checksum -= Checksums.weighWords(0, words, getWordIndex(region, bits), end);
-                Arrays.fill(words, getWordIndex(region, bits), end, 0);
-                checksum += replaceWord(summary, region, 0);
+            if (Long.bitCount(bits) >= MIN_DENSE_WORD_COUNT) {
+                int first = region << WORD_SHIFT;
+                int end = Math.min(words.length, first + Long.SIZE);
+                checksum -= Checksums.weighWords(0, words, first, end);
+                Arrays.fill(words, first, end, 0);
+            } else {
+                for (; bits != 0; bits &= bits - 1) {
+                    checksum += replaceWord(words, getWordIndex(region, bits), 0);
+                }
             }
+            checksum += replaceWord(summary, region, 0);
         }
     }
 
@@ -396,11 +408,6 @@ public final class IndexSet implements CheckedState {
 
     private static long testNonZero(long bits) {
         return (bits | -bits) >>> (Long.SIZE - 1);
-    }
-
-    /** Returns the index after the last non-empty word of a region. */
-    private static int getEndWord(int region, long summaryBits) {
-        return ((region + 1) << WORD_SHIFT) - Long.numberOfLeadingZeros(summaryBits);
     }
 
     private static int getWordIndex(int summaryIndex, long summaryBits) {

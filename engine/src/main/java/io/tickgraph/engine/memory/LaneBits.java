@@ -38,12 +38,17 @@ public final class LaneBits {
         }
     }
 
+    /** Returns the bits of 64 one-byte lanes, from those of the word at {@code firstWord}. */
+    public static long getBits(byte[] bytes, int firstWord) {
+        return (long) ByteWriter.LONG_VIEW.get(bytes, firstWord);
+    }
+
     private static long joinPair(byte[] bytes, int wordIndex, long mask) {
         return Long.compress(getWord(bytes, wordIndex), mask)
                 | (Long.compress(getWord(bytes, wordIndex + 1), mask) << Long.bitCount(mask));
     }
 
     private static long getWord(byte[] bytes, int wordIndex) {
-        return (long) ByteWriter.LONG_VIEW.get(bytes, wordIndex * Long.BYTES);
+        return getBits(bytes, wordIndex * Long.BYTES);
     }
 }

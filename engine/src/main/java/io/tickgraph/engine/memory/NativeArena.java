@@ -67,6 +67,10 @@ public final class NativeArena implements AutoCloseable {
         }
     }
 
+    public synchronized long getSizeBytes() {
+        return blocks.values().longStream().sum();
+    }
+
     @Override
     public synchronized void close() {
         cleanable.clean();

@@ -15,7 +15,7 @@ public final class NativeMemory {
     public static final long LONG_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
     @SuppressWarnings("restricted")
-    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    public static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private NativeMemory() {}
 
@@ -38,6 +38,10 @@ public final class NativeMemory {
 
     public static long getElement(long[] array, long index) {
         return UnsafeApi.getLong(array, LONG_ARRAY_OFFSET + index * Long.BYTES);
+    }
+
+    public static int getElement(int[] array, long index) {
+        return UnsafeApi.getInt(array, INT_ARRAY_OFFSET + index * Integer.BYTES);
     }
 
     public static void setElement(long[] array, long index, long value) {
@@ -70,10 +74,15 @@ public final class NativeMemory {
         }
     }
 
+    /** Copies {@code count} 64-bit words to {@code output} from index {@code first}. */
+    public static void copyWords(long address, long[] output, int first, int count) {
+        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_LONG_UNALIGNED, address, output, first, count);
+    }
+
     /** Reads {@code count} consecutive integers into {@code output}. */
     public static void getAllUnsigned(long address, int sizeShift, int count, long[] output) {
         if (sizeShift == LONG_SHIFT) {
-            MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_LONG_UNALIGNED, address, output, 0, count);
+            copyWords(address, output, 0, count);
             return;
         }
         for (int index = 0; index < count; index++) {

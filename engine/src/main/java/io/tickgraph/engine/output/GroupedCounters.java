@@ -4,14 +4,14 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.VertexState;
-import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.Checksums;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
@@ -25,30 +25,24 @@ final class GroupedCounters {
     private final int keyLength;
     private final int rowLength;
     private final boolean hasComputedKeys;
-
-    /** See {@link NetEffects}. */
-    private final boolean encodesNetEffects;
+    private final @Nullable PackedKeys packedKeys;
 
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
 
-    /**
-     * One row per group, in order of first addition: the key, the deltas and its rank. The rank is the lowest of its
-     * additions' vertex, above their sequence number, which orders the groups of one vertex.
-     */
+    /** One row per group, in order of first addition: the key, the deltas and the number of registered vertices. */
     private long[] rows = new long[0];
 
-    /** An open-addressing hash table of row offsets plus one, at most a quarter full. */
-    private int[] slots = new int[0];
+    /** Row offsets plus one: by the slots of {@link #packedKeys}, or else an open-addressing hash table at most a quarter full. */
+    private int[] slots;
 
     private int groupCount;
-    private long sequenceNumber;
 
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
     private final int[] batchRows = new int[BATCH_SIZE];
 
-    /** By column, then by index in the batch. */
+    /** By column, then by index in the batch. With {@link #packedKeys}, it has the slots instead. */
     private final long[] batchKeys;
 
     private int batchVertexCount;
@@ -62,14 +56,15 @@ final class GroupedCounters {
     /** The block whose groups are in {@link #batchRows}, so that consecutive additions by column look them up once. */
     private @Nullable OutputRows resolvedBlock;
 
-    GroupedCounters(CounterTable table, int counterCount, GraphShard graph, boolean encodesNetEffects) {
-        this.encodesNetEffects = encodesNetEffects;
+    GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
         this.table = table;
         this.graph = graph;
         hasComputedKeys = !table.groupFunctions().isEmpty();
         keyLength = table.groupBy().size();
         rowLength = keyLength + table.counters().size() + 1;
-        batchKeys = new long[BATCH_SIZE * keyLength];
+        batchKeys = new long[BATCH_SIZE * Math.max(1, keyLength)];
+        packedKeys = PackedKeys.createKeys(table, graph);
+        slots = new int[packedKeys == null ? 0 : packedKeys.getSlotCount()];
         counterPositions = new int[counterCount];
         Arrays.fill(counterPositions, -1);
         for (int position = 0; position < table.counters().size(); position++) {
@@ -82,7 +77,12 @@ final class GroupedCounters {
             return true;
         }
         applyBatch();
-        return streamEncodedRows().findAny().isEmpty();
+        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
+            if (hasDelta(row)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void addDelta(VertexState state, int vertex, int counterIndex, long delta) {
@@ -90,6 +90,16 @@ final class GroupedCounters {
         if (position >= 0) {
             addAtPosition(state, vertex, position, delta);
         }
+    }
+
+    /** See {@link io.tickgraph.api.ModelDefinition#registersGroups}. */
+    void registerGroup(VertexState state, int vertex) {
+        try {
+            selectVertex(state, vertex);
+        } catch (RuntimeException _) {
+            return; // A group function need be defined only for the vertices that add to a counter.
+        }
+        appendAddition(table.counters().size(), 1);
     }
 
     void addDeltas(OutputRows block, Counter counter, long[] deltas) {
@@ -118,9 +128,7 @@ final class GroupedCounters {
         int rowCount = includedCount == 0 ? 0 : block.getRowCount();
         // Otherwise a row may make no addition, and must then not create its group.
         if (includedCount == counters.length && resolveBlock(block)) {
-            for (int row = 0; row < rowCount; row++) {
-                rows[batchRows[row] + positions[(int) indexes[row]]] += delta;
-            }
+            addByIndex(positions, indexes, rowCount, delta);
             return;
         }
         for (int row = 0; row < rowCount; row++) {
@@ -128,6 +136,14 @@ final class GroupedCounters {
             if (position >= 0) {
                 addAtPosition(block.getState(row), block.getVertices()[row], position, delta);
             }
+        }
+    }
+
+    private void addByIndex(int[] positions, long[] indexes, int rowCount, long delta) {
+        long[] words = rows;
+        for (int row = 0; row < rowCount; row++) {
+            int offset = batchRows[row] + NativeMemory.getElement(positions, indexes[row]);
+            words[offset] += delta;
         }
     }
 
@@ -146,12 +162,20 @@ final class GroupedCounters {
     }
 
     private void addAtPosition(VertexState state, int vertex, int position, long delta) {
+        selectVertex(state, vertex);
+        appendAddition(position, delta);
+    }
+
+    private void selectVertex(VertexState state, int vertex) {
         if (hasComputedKeys) {
             computeKey(state, vertex);
         } else if (vertex != lastVertex) {
             lastVertex = vertex;
             batchVertices[batchVertexCount++] = vertex;
         }
+    }
+
+    private void appendAddition(int position, long delta) {
         additions[2 * batchSize + 1] = delta;
         additions[2 * batchSize] = ((batchVertexCount - 1L) << Integer.SIZE) + position;
         if (++batchSize == BATCH_SIZE) {
@@ -173,18 +197,6 @@ final class GroupedCounters {
         }
     }
 
-    void endFirstPass() {
-        applyBatch();
-        sequenceNumber = 0;
-    }
-
-    void finishForkPass() {
-        applyBatch();
-        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
-            rows[row + rowLength - 1] += Long.MIN_VALUE;
-        }
-    }
-
     long sumWords() {
         return groupCount
                 + Checksums.weighInts(1, slots, 0, slots.length)
@@ -194,13 +206,9 @@ final class GroupedCounters {
     void clear() {
         groupCount = 0;
         clearBatch();
-        sequenceNumber = 0;
     }
 
-    /**
-     * Writes the groups with a delta other than 0, ordered by key. Without {@link #encodesNetEffects}, writes all groups in
-     * order of their first addition in this tick, as if it had one pass.
-     */
+    /** Writes the groups with a delta other than 0, ordered by key. */
     void drainTo(ByteWriter output) {
         applyBatch();
         int[] offsets = orderRows();
@@ -209,7 +217,7 @@ final class GroupedCounters {
             for (int column = 0; column < keyLength; column++) {
                 output.writeSigned(rows[row + column]);
             }
-            for (int column = keyLength; column < rowLength - 1; column++) {
+            for (int column = keyLength; column < rowLength; column++) {
                 if (rows[row + column] != 0) {
                     output.writeVarint(column - keyLength + 1L);
                     output.writeSigned(rows[row + column]);
@@ -219,35 +227,38 @@ final class GroupedCounters {
         }
         clear();
         if (rows.length > RETAINED_WORD_COUNT) {
-            resizeTable(MIN_GROUP_CAPACITY);
+            rows = LongArrays.EMPTY_ARRAY;
+            slots = packedKeys == null ? IntArrays.EMPTY_ARRAY : slots;
         }
     }
 
     private int[] orderRows() {
-        int[] offsets = streamEncodedRows().toArray();
-        IntArrays.quickSort(
-                offsets,
-                (left, right) -> encodesNetEffects
-                        ? Arrays.compare(rows, left, left + keyLength, rows, right, right + keyLength)
-                        : Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
-        return offsets;
-    }
-
-    private IntStream streamEncodedRows() {
-        return IntStream.range(0, groupCount)
-                .map(group -> group * rowLength)
-                .filter(row -> !encodesNetEffects || hasDelta(row));
+        int[] offsets = new int[groupCount];
+        int count = 0;
+        for (int slot = 0; count < groupCount && slot < slots.length; slot++) {
+            if (slots[slot] != 0 && hasDelta(slots[slot] - 1)) {
+                offsets[count++] = slots[slot] - 1;
+            }
+        }
+        if (packedKeys == null) {
+            IntArrays.quickSort(
+                    offsets,
+                    0,
+                    count,
+                    (left, right) -> Arrays.compare(rows, left, left + keyLength, rows, right, right + keyLength));
+        }
+        return Arrays.copyOf(offsets, count);
     }
 
     private boolean hasDelta(int row) {
         long bits = 0;
-        for (int column = keyLength; column < rowLength - 1; column++) {
+        for (int column = keyLength; column < rowLength; column++) {
             bits |= rows[row + column];
         }
         return bits != 0;
     }
 
-    private void applyBatch() {
+    void applyBatch() {
         resolveGroups(batchVertices, batchVertexCount);
         for (int index = 0; index < 2 * batchSize; index += 2) {
             rows[batchRows[(int) (additions[index] >>> Integer.SIZE)] + (int) additions[index]] += additions[index + 1];
@@ -257,20 +268,51 @@ final class GroupedCounters {
 
     /** Stores the offset of the deltas of each vertex's group in {@link #batchRows}. */
     private void resolveGroups(int[] vertices, int count) {
+        if (count == 0) {
+            return;
+        }
         if (groupCount == 0) {
             Arrays.fill(slots, 0);
+        }
+        if (packedKeys != null) {
+            resolvePackedKeys(packedKeys, vertices, count);
+            return;
         }
         for (int column = 0; column < keyLength && !hasComputedKeys; column++) {
             graph.getVertexAttribute(table.groupBy().get(column).index())
                     .gatherValues(vertices, count, batchKeys, column * BATCH_SIZE);
         }
         for (int index = 0; index < count; index++) {
-            int row = findOrAddRow(index);
-            long rank = ((long) vertices[index] << Integer.SIZE) + sequenceNumber + index;
-            rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], rank);
-            batchRows[index] = row + keyLength;
+            batchRows[index] = findOrAddRow(index) + keyLength;
         }
-        sequenceNumber += count;
+    }
+
+    private void resolvePackedKeys(PackedKeys keys, int[] vertices, int count) {
+        keys.computeSlots(vertices, count, batchKeys);
+        for (int index = resolveKnownSlots(0, count); index < count; index = resolveKnownSlots(index, count)) {
+            rows = LongArrays.grow(rows, (groupCount + 1) * rowLength);
+            int row = addRow((int) batchKeys[index]);
+            for (int column = 0; column < keyLength; column++) {
+                rows[row + column] = keys.getKey(column, vertices[index]);
+            }
+        }
+    }
+
+    /** Stops at the first index whose slot is empty, and returns it. */
+    private int resolveKnownSlots(int start, int end) {
+        int index = start;
+        for (int entry; index < end && (entry = slots[(int) batchKeys[index]]) != 0; index++) {
+            batchRows[index] = entry - 1 + keyLength;
+        }
+        return index;
+    }
+
+    /** Returns the offset of the new row, whose key is undefined. */
+    private int addRow(int slot) {
+        int row = groupCount++ * rowLength;
+        Arrays.fill(rows, row + keyLength, row + rowLength, 0);
+        slots[slot] = row + 1;
+        return row;
     }
 
     private void clearBatch() {
@@ -286,13 +328,10 @@ final class GroupedCounters {
         }
         int slot = findSlot(batchKeys, batchIndex, BATCH_SIZE);
         if (slots[slot] == 0) {
-            int row = groupCount++ * rowLength;
+            int row = addRow(slot);
             for (int column = 0; column < keyLength; column++) {
                 rows[row + column] = batchKeys[column * BATCH_SIZE + batchIndex];
             }
-            Arrays.fill(rows, row + keyLength, row + rowLength, 0);
-            rows[row + rowLength - 1] = Long.MAX_VALUE;
-            slots[slot] = row + 1;
         }
         return slots[slot] - 1;
     }

@@ -5,7 +5,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.VertexState;
-import io.tickgraph.engine.NetEffects;
+import io.tickgraph.engine.jit.VectorApi;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.Checksums;
@@ -26,7 +26,6 @@ public final class OutputCollector implements CheckedState {
 
     private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
-    private final RowFormat format;
     private final RowBuffer[] rowBuffers;
     private final GroupedCounters[] groupedCounters;
     private long[] contributions = new long[0];
@@ -36,12 +35,9 @@ public final class OutputCollector implements CheckedState {
     private long checksum;
 
     public OutputCollector(ModelDefinition model, GraphShard graph) {
-        format = RowFormat.selectFormat(model);
-        rowBuffers = model.rowTables().stream()
-                .map(table -> new RowBuffer(table, format))
-                .toArray(RowBuffer[]::new);
+        rowBuffers = model.rowTables().stream().map(RowBuffer::new).toArray(RowBuffer[]::new);
         groupedCounters = model.counterTables().stream()
-                .map(table -> new GroupedCounters(table, model.counters().size(), graph, NetEffects.appliesTo(model)))
+                .map(table -> new GroupedCounters(table, model.counters().size(), graph))
                 .toArray(GroupedCounters[]::new);
     }
 
@@ -59,13 +55,17 @@ public final class OutputCollector implements CheckedState {
         }
     }
 
+    /** Follows {@link #beginTick} if the tick may be suspended. */
+    public void beginFirstPass() {
+        for (RowBuffer rows : rowBuffers) {
+            rows.beginFirstPass();
+        }
+    }
+
     /** Ends a first ascending pass. The pass after {@link #resumeTick} must visit other vertices. */
     public void suspendTick() {
-        for (RowBuffer rows : rowBuffers) {
-            rows.endFirstPass();
-        }
         for (GroupedCounters counters : groupedCounters) {
-            counters.endFirstPass();
+            counters.applyBatch();
         }
         checksum += sumWords();
         suspended = true;
@@ -74,6 +74,9 @@ public final class OutputCollector implements CheckedState {
     public void resumeTick() {
         checksum -= sumWords();
         suspended = false;
+        for (RowBuffer rows : rowBuffers) {
+            rows.beginLastPass();
+        }
     }
 
     /** Returns the heap of the row buffers beyond what they retain between ticks anyway. */
@@ -106,6 +109,12 @@ public final class OutputCollector implements CheckedState {
         }
     }
 
+    public void registerGroups(VertexState state, int vertex) {
+        for (GroupedCounters counters : groupedCounters) {
+            counters.registerGroup(state, vertex);
+        }
+    }
+
     public void appendRows(OutputRows rows, RowTable table, long[][] columns) {
         rowBuffers[table.index()].appendRows(rows.getIds(), columns, rows.getRowCount());
     }
@@ -120,7 +129,16 @@ public final class OutputCollector implements CheckedState {
     /** See {@link io.tickgraph.api.VertexBlock#addToCounters}. */
     public void addToCounters(OutputRows rows, @Nullable Counter[] counters, long[] indexes, long delta) {
         int rowCount = rows.getRowCount();
-        if (counters.length <= MAX_COMPARED_COUNTERS) {
+        int vectorCount = VectorApi.countVectorized(rowCount);
+        long[] counts = vectorCount > 0 && counters.length <= Long.BYTES
+                ? HistogramSimd.countIndexes(indexes, vectorCount, counters.length)
+                : null;
+        if (counts != null) {
+            for (int index = 0; index < counters.length; index++) {
+                addContribution(counters[index], delta * counts[index]);
+            }
+            addContributions(counters, indexes, vectorCount, rowCount, delta);
+        } else if (counters.length <= MAX_COMPARED_COUNTERS) {
             long remainingCount = rowCount;
             for (int index = 0; remainingCount > 0 && index < counters.length; index++) {
                 long count = countEqual(indexes, rowCount, index);
@@ -131,9 +149,7 @@ public final class OutputCollector implements CheckedState {
                 Objects.checkIndex(indexes[row], counters.length);
             }
         } else {
-            for (int row = 0; row < rowCount; row++) {
-                addContribution(counters[Math.toIntExact(indexes[row])], delta);
-            }
+            addContributions(counters, indexes, 0, rowCount, delta);
         }
         for (GroupedCounters grouped : groupedCounters) {
             grouped.addDeltas(rows, counters, indexes, delta);
@@ -170,6 +186,12 @@ public final class OutputCollector implements CheckedState {
         return sum;
     }
 
+    private void addContributions(@Nullable Counter[] counters, long[] indexes, int start, int end, long delta) {
+        for (int row = start; row < end; row++) {
+            addContribution(counters[Math.toIntExact(indexes[row])], delta);
+        }
+    }
+
     private void addContribution(@Nullable Counter counter, long delta) {
         if (counter != null) {
             contributions[counter.index()] += delta;
@@ -183,13 +205,6 @@ public final class OutputCollector implements CheckedState {
         }
     }
 
-    /** Puts the groups so far before all later ones, although the updates will visit the same vertices again. */
-    public void finishForkPass() {
-        for (GroupedCounters counters : groupedCounters) {
-            counters.finishForkPass();
-        }
-    }
-
     /** Returns the output of the tick, once. */
     public byte[] drainOutput() {
         if (isEmpty()) {
@@ -197,7 +212,7 @@ public final class OutputCollector implements CheckedState {
         }
         ByteWriter output = ENCODED_OUTPUT.get();
         output.clear(RETAINED_BYTES);
-        output.writeVarint(format.version());
+        output.writeVarint(RowFormat.CURRENT.version());
         for (RowBuffer rows : rowBuffers) {
             rows.drainTo(output);
         }

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  *
  * <ul>
  *   <li>A row is the difference to the previous vertex id, then each value as {@link RowFormat} gives it.
- *   <li>A group is its attribute values, then pairs of a counter's position plus one and its delta, then a zero.
+ *   <li>A group is its attribute values, then pairs of a counter's position plus one and its delta, then a zero. The
+ *       position after the last counter has the number of {@linkplain OutputSink#acceptGroup registered} vertices.
  * </ul>
  */
 public final class OutputDecoder {
@@ -102,11 +103,17 @@ public final class OutputDecoder {
     private static void decodeGroups(int tick, CounterTable table, ByteReader input, OutputSink sink) {
         long[] groupValues = new long[table.groupBy().size()];
         long[] deltas = new long[table.counters().size()];
+        int registrationTag = deltas.length + 1;
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
             Arrays.setAll(groupValues, _ -> input.readSigned());
             Arrays.fill(deltas, 0);
-            for (int tag = input.readCount(deltas.length); tag != 0; tag = input.readCount(deltas.length)) {
-                deltas[tag - 1] = input.readSigned();
+            for (int tag = input.readCount(registrationTag); tag != 0; tag = input.readCount(registrationTag)) {
+                long value = input.readSigned();
+                if (tag == registrationTag) {
+                    sink.acceptGroup(tick, table, groupValues);
+                } else {
+                    deltas[tag - 1] = value;
+                }
             }
             sink.acceptCounterDeltas(tick, table, groupValues, deltas);
         }

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.output;
 
 import io.tickgraph.api.Column;
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.memory.ByteWriter;
@@ -8,57 +9,64 @@ import io.tickgraph.engine.memory.Checksums;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.ref.SoftReference;
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one table in the current tick. */
+/**
+ * The rows of one table in the current tick. They are encoded after each block, while they are in the cache. Only those of a
+ * first pass wait, to be merged with the later ones by vertex id.
+ */
 final class RowBuffer {
     private static final int RETAINED_WORD_COUNT = 1 << 12;
-    private static final int ENCODED_CHUNK_ROWS = 128;
+    private static final int RETAINED_BYTES = 1 << 16;
 
     private final RowTable table;
-    private final RowFormat format;
 
     /** The label count of each category column; -1 for other columns. */
     private final int[] labelCounts;
 
-    /** For each row, the vertex id and the values. */
-    private long[] words = LongArrays.EMPTY_ARRAY;
+    /** The vertex ids, then the values, of the rows of a first pass and of the current block. All have one length. */
+    private long[][] columns;
 
-    /** A large array between two ticks. Those of all shards together hold a whole tick's rows, which may exceed the heap. */
-    private @Nullable SoftReference<long[]> spareWords;
+    /** Large arrays between two ticks. Those of all shards together hold a whole tick's rows, which may exceed the heap. */
+    private @Nullable SoftReference<long[][]> spareColumns;
 
-    private int wordCount;
-
-    /** The end of the rows of a first pass, which are merged with the later ones by vertex id. */
-    private int firstPassEnd;
-
-    /** The start of the rows of the current block. */
+    private int rowCount;
     private int blockStart;
+    private boolean isFirstPass;
 
-    RowBuffer(RowTable table, RowFormat format) {
-        this.format = format;
+    /** The rows of the current block are known to be sorted up to this one. */
+    private int sortedEnd;
+
+    /** The number of the first pass's rows that are encoded. */
+    private int mergedCount;
+
+    private final ByteWriter encoded = new ByteWriter();
+    private long encodedCount;
+    private long lastEncodedId;
+
+    RowBuffer(RowTable table) {
         this.table = table;
         labelCounts = table.columns().stream()
                 .mapToInt(column ->
                         column.type() == ValueType.CATEGORY ? column.labels().size() : -1)
                 .toArray();
+        columns = new long[labelCounts.length + 1][0];
     }
 
     boolean isEmpty() {
-        return wordCount == 0;
+        return rowCount == 0 && encodedCount == 0;
     }
 
     void appendRow(long vertexId, long[] values) {
         if (values.length != labelCounts.length) {
             throw createLengthError(values.length);
         }
-        int end = Math.addExact(wordCount, values.length + 1);
-        if (end > words.length) {
-            growWords(end);
+        if (rowCount == columns[0].length) {
+            growColumns(1);
         }
-        words[wordCount] = vertexId;
+        columns[0][rowCount] = vertexId;
         // With constant indexes, escape analysis removes the array of a short row.
         if (values.length > 0) {
             storeValue(0, values[0]);
@@ -69,149 +77,178 @@ final class RowBuffer {
         for (int column = 2; column < values.length; column++) {
             storeValue(column, values[column]);
         }
-        wordCount = end;
+        rowCount++;
     }
 
-    void appendRows(long[] vertexIds, long[][] columns, int rowCount) {
-        if (columns.length != labelCounts.length) {
-            throw createLengthError(columns.length);
+    void appendRows(long[] vertexIds, long[][] valueColumns, int count) {
+        if (valueColumns.length != labelCounts.length) {
+            throw createLengthError(valueColumns.length);
         }
-        int rowLength = columns.length + 1;
-        int end = Math.addExact(wordCount, rowCount * rowLength);
-        growWords(end);
-        storeColumn(vertexIds, rowCount, wordCount, rowLength);
-        for (int column = 0; column < columns.length; column++) {
-            long[] values = columns[column];
-            if (labelCounts[column] >= 0 && !OutputCollector.areIndexes(values, rowCount, labelCounts[column])) {
-                for (int row = 0; row < rowCount; row++) {
+        growColumns(count);
+        System.arraycopy(vertexIds, 0, columns[0], rowCount, count);
+        for (int column = 0; column < valueColumns.length; column++) {
+            long[] values = valueColumns[column];
+            if (labelCounts[column] >= 0 && !OutputCollector.areIndexes(values, count, labelCounts[column])) {
+                for (int row = 0; row < count; row++) {
                     checkValue(column, values[row]);
                 }
             }
-            storeColumn(values, rowCount, wordCount + 1 + column, rowLength);
+            System.arraycopy(values, 0, columns[column + 1], rowCount, count);
         }
-        wordCount = end;
+        sortedEnd = rowCount == blockStart ? rowCount + count : sortedEnd;
+        rowCount += count;
     }
 
     /** Sorts the rows of the current block stably by vertex id. */
     void finishBlock() {
-        int rowLength = labelCounts.length + 1;
-        long differences = 0;
-        for (int row = blockStart + rowLength; row < wordCount; row += rowLength) {
-            differences |= words[row] - words[row - rowLength];
+        if (rowCount == blockStart) {
+            return;
         }
-        if (differences < 0) {
-            long[] rows = Arrays.copyOfRange(words, blockStart, wordCount);
-            int[] offsets = new int[rows.length / rowLength];
-            Arrays.setAll(offsets, index -> index * rowLength);
-            IntArrays.mergeSort(offsets, (left, right) -> Long.compare(rows[left], rows[right]));
-            for (int index = 0; index < offsets.length; index++) {
-                System.arraycopy(rows, offsets[index], words, blockStart + index * rowLength, rowLength);
-            }
+        sortBlock();
+        if (isFirstPass) {
+            blockStart = rowCount;
+        } else {
+            encodeBlock();
+            rowCount = blockStart;
         }
-        blockStart = wordCount;
+        sortedEnd = blockStart;
     }
 
-    void endFirstPass() {
-        firstPassEnd = wordCount;
+    void beginFirstPass() {
+        isFirstPass = true;
     }
 
+    /** Resets what {@link #sumWords} does not cover. */
+    void beginLastPass() {
+        isFirstPass = false;
+        mergedCount = 0;
+        encoded.clear(RETAINED_BYTES);
+        encodedCount = 0;
+        lastEncodedId = 0;
+    }
+
+    /** Covers a first pass, which encodes nothing. */
     long sumWords() {
-        return Checksums.weighWords(3, words, 0, wordCount)
-                + Checksums.weighInt(0, wordCount)
-                + Checksums.weighInt(1, firstPassEnd)
-                + Checksums.weighInt(2, blockStart);
+        long sum = Checksums.weighInts(new int[] {rowCount, blockStart, sortedEnd});
+        for (long[] column : columns) {
+            sum = Hashing.mix64(sum) + Checksums.weighWords(0, column, 0, rowCount);
+        }
+        return sum;
     }
 
     void clear() {
-        wordCount = 0;
-        firstPassEnd = 0;
+        rowCount = 0;
         blockStart = 0;
+        sortedEnd = 0;
+        beginLastPass();
     }
 
     void drainTo(ByteWriter output) {
-        int rowLength = labelCounts.length + 1;
-        output.writeVarint(wordCount / rowLength);
-        int[] offsets = new int[Math.min(ENCODED_CHUNK_ROWS, wordCount / rowLength)];
-        long[] chunk = new long[offsets.length * rowLength];
-        int first = 0;
-        int second = firstPassEnd;
-        long previousId = 0;
-        while (first < firstPassEnd || second < wordCount) {
-            int rowCount = Math.min(offsets.length, (firstPassEnd - first + wordCount - second) / rowLength);
-            int firstWordCount = mergePasses(first, second, offsets, rowCount);
-            first += firstWordCount;
-            second += rowCount * rowLength - firstWordCount;
-            previousId = gatherRows(offsets, rowCount, previousId, chunk);
-            output.writeSignedValues(chunk, rowCount * rowLength);
-        }
+        finishBlock();
+        encodeRange(columns, mergedCount, blockStart);
+        output.writeVarint(encodedCount);
+        output.writeContent(encoded);
         releaseRows();
     }
 
     /** Returns the heap that {@link #releaseRows} would make collectable. */
     long getExtraBytes() {
-        return words.length > RETAINED_WORD_COUNT ? (long) words.length * Long.BYTES : 0;
+        long wordCount = (long) columns.length * columns[0].length;
+        return wordCount > RETAINED_WORD_COUNT ? wordCount * Long.BYTES : 0;
     }
 
-    /** Like {@link #clear}, but the collector may free a large array. */
+    /** Like {@link #clear}, but the collector may free large arrays. */
     void releaseRows() {
-        if (words.length > RETAINED_WORD_COUNT) {
-            spareWords = words.length > RETAINED_WORD_COUNT + 4L * wordCount ? null : new SoftReference<>(words);
-            words = LongArrays.EMPTY_ARRAY;
+        if (getExtraBytes() > 0) {
+            spareColumns =
+                    columns[0].length > RETAINED_WORD_COUNT + 4L * rowCount ? null : new SoftReference<>(columns);
+            columns = new long[columns.length][0];
         }
         clear();
     }
 
-    private void growWords(int minLength) {
-        if (words.length == 0 && spareWords != null) {
-            words = Objects.requireNonNullElse(spareWords.get(), words);
-            spareWords = null;
+    private void growColumns(int addedCount) {
+        if (columns[0].length == 0 && spareColumns != null) {
+            columns = Objects.requireNonNullElse(spareColumns.get(), columns);
+            spareColumns = null;
         }
-        words = LongArrays.grow(words, minLength);
+        int minLength = Math.addExact(rowCount, addedCount);
+        for (int column = 0; column < columns.length; column++) {
+            columns[column] = LongArrays.grow(columns[column], minLength);
+        }
     }
 
-    /** Stores the offsets of the next {@code rowCount} rows, and returns the number of words from the first pass. */
-    private int mergePasses(int firstStart, int secondStart, int[] offsets, int rowCount) {
-        int rowLength = labelCounts.length + 1;
-        int first = firstStart;
-        int second = secondStart;
-        for (int row = 0; row < rowCount; row++) {
-            // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
-            int firstMask = first == firstPassEnd
-                    ? 0
-                    : second == wordCount ? -1 : (int) ((words[first] - words[second]) >> (Long.SIZE - 1));
-            offsets[row] = second + ((first - second) & firstMask);
-            first += rowLength & firstMask;
-            second += rowLength & ~firstMask;
+    private void sortBlock() {
+        long[] ids = columns[0];
+        long differences = 0;
+        for (int row = Math.max(sortedEnd, blockStart + 1); row < rowCount; row++) {
+            differences |= ids[row] - ids[row - 1];
         }
-        return first - firstStart;
-    }
-
-    /** Stores the rows at {@code offsets} in {@code chunk} as they are encoded, and returns the last id. */
-    private long gatherRows(int[] offsets, int rowCount, long previousId, long[] chunk) {
-        int rowLength = labelCounts.length + 1;
-        long lastId = previousId;
-        for (int row = 0; row < rowCount; row++) {
-            long id = words[offsets[row]];
-            chunk[row * rowLength] = id - lastId;
-            lastId = id;
-        }
-        for (int column = 1; column < rowLength; column++) {
-            for (int row = 0; row < rowCount; row++) {
-                chunk[row * rowLength + column] = format.encodeValue(words[offsets[row] + column]);
+        if (differences < 0) {
+            int[] order = IntStream.range(blockStart, rowCount).toArray();
+            IntArrays.mergeSort(order, (left, right) -> Long.compare(ids[left], ids[right]));
+            long[] sorted = new long[order.length];
+            for (long[] column : columns) {
+                gatherValues(column, order, order.length, sorted);
+                System.arraycopy(sorted, 0, column, blockStart, sorted.length);
             }
         }
-        return lastId;
     }
 
-    private void storeColumn(long[] values, int rowCount, int firstOffset, int rowLength) {
-        for (int row = 0; row < rowCount; row++) {
-            words[firstOffset + row * rowLength] = values[row];
+    /** Encodes the current block, and the rows of the first pass that precede its last one. */
+    private void encodeBlock() {
+        int next = blockStart;
+        if (mergedCount < blockStart) {
+            int[] order = new int[Math.min(RowEncoder.MAX_ROW_COUNT, rowCount - mergedCount)];
+            long[][] merged = new long[columns.length][order.length];
+            while (mergedCount < blockStart && next < rowCount) {
+                int previousCount = mergedCount;
+                int count = mergePasses(next, order);
+                next += count - (mergedCount - previousCount);
+                for (int column = 0; column < columns.length; column++) {
+                    gatherValues(columns[column], order, count, merged[column]);
+                }
+                encodeRange(merged, 0, count);
+            }
+        }
+        encodeRange(columns, next, rowCount);
+    }
+
+    /** Fills {@code order} until either pass has no further row, advances {@link #mergedCount}, and returns the row count. */
+    private int mergePasses(int secondStart, int[] order) {
+        long[] ids = columns[0];
+        int first = mergedCount;
+        int second = secondStart;
+        int count = 0;
+        for (; count < order.length && first < blockStart && second < rowCount; count++) {
+            // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
+            int firstMask = (int) ((ids[first] - ids[second]) >> (Long.SIZE - 1));
+            order[count] = second + ((first - second) & firstMask);
+            first -= firstMask;
+            second += 1 + firstMask;
+        }
+        mergedCount = first;
+        return count;
+    }
+
+    private void encodeRange(long[][] source, int start, int end) {
+        for (int first = start; first < end; first += RowEncoder.MAX_ROW_COUNT) {
+            int count = Math.min(RowEncoder.MAX_ROW_COUNT, end - first);
+            RowEncoder.getCurrent().encodeRows(source, first, count, lastEncodedId, encoded);
+            lastEncodedId = source[0][first + count - 1];
+            encodedCount += count;
+        }
+    }
+
+    private static void gatherValues(long[] values, int[] rows, int count, long[] output) {
+        for (int index = 0; index < count; index++) {
+            output[index] = values[rows[index]];
         }
     }
 
     private void storeValue(int column, long value) {
         checkValue(column, value);
-        words[wordCount + 1 + column] = value;
+        columns[column + 1][rowCount] = value;
     }
 
     private void checkValue(int column, long value) {

@@ -1,8 +1,6 @@
 package io.tickgraph.engine.output;
 
 import io.tickgraph.api.Column;
-import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.memory.ByteReader;
 
 /**
@@ -13,11 +11,8 @@ record RowFormat(int version) {
     private static final int FIRST_VERSION = 1;
     private static final int CURRENT_VERSION = 2;
 
-    /** A run that an earlier release stored keeps its format, because its log positions hash the output bytes. */
-    static RowFormat selectFormat(ModelDefinition model) {
-        return new RowFormat(
-                model.scenarioVersion() > ScenarioHistory.SECOND_VERSION ? CURRENT_VERSION : FIRST_VERSION);
-    }
+    /** The format of all new rows. Output parts and snapshots may have the first one. */
+    static final RowFormat CURRENT = new RowFormat(CURRENT_VERSION);
 
     static RowFormat readFormat(ByteReader input) {
         int version = input.readCount();
@@ -28,9 +23,13 @@ record RowFormat(int version) {
         return new RowFormat(version);
     }
 
+    long getNullCode() {
+        return -version;
+    }
+
     /** Is its own inverse. */
     long encodeValue(long value) {
-        long nullCode = -version;
+        long nullCode = getNullCode();
         // Without a branch, which would be unpredictable.
         long exchangeMask = computeZeroMask(value ^ Column.NULL) | computeZeroMask(value ^ nullCode);
         return value ^ (exchangeMask & (Column.NULL ^ nullCode));

@@ -4,20 +4,32 @@ import io.tickgraph.api.Selection;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.global.RankWindow;
 import io.tickgraph.engine.global.SelectionState;
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
-import java.util.Objects;
+import java.util.Arrays;
 
 /** The class of each vertex in one selection, and the size of each class in each cohort. */
 final class CandidateIndex {
     // Approximate costs, relative to reading one word of a scan.
     private static final int COHORT_MEMBER_COST = 5;
-    private static final int RANK_COST = 20;
+    private static final int CLASS_MEMBER_COST = 6;
+    private static final int COHORT_COST = 40;
 
-    private static final ThreadLocal<IndexList> CHANGES = ThreadLocal.withInitial(IndexList::new);
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    private static final class Scratch {
+        final int[] vertices = new int[ColumnCache.BATCH_SIZE];
+        final long[] ids = new long[ColumnCache.BATCH_SIZE];
+        final int[] previousClasses = new int[ColumnCache.BATCH_SIZE];
+        final int[] changedPositions = new int[ColumnCache.BATCH_SIZE];
+        final IndexList members = new IndexList();
+
+        /** By cohort, 1 if its rank is at most the last selected one, and otherwise 0. */
+        final byte[] cohortFlags = new byte[Selection.COHORT_COUNT];
+    }
 
     private final SelectionState state;
     private final GraphShard graph;
@@ -26,11 +38,7 @@ final class CandidateIndex {
 
     final VertexClasses classes;
 
-    /** By class, then by cohort. */
-    final CheckedArray sizes;
-
-    /** They only choose between two ways to the same result, so they need no checksum. */
-    private final int[] classSizes;
+    final CohortSizes sizes;
 
     CandidateIndex(SelectionState state, GraphShard graph, CohortIndex cohorts, NativeArena arena) {
         this.state = state;
@@ -38,33 +46,38 @@ final class CandidateIndex {
         this.cohorts = cohorts;
         classCount = state.getClassCount();
         classes = new VertexClasses(graph.getVertexCount(), classCount, arena);
-        sizes = new CheckedArray(classCount * Selection.COHORT_COUNT, Integer.BYTES, arena);
-        classSizes = new int[classCount];
+        sizes = new CohortSizes(classCount, arena);
     }
 
     void allocateMemory() {
         classes.words.ensureAllocated();
-        sizes.ensureAllocated();
+        sizes.allocateMemory();
     }
 
     void storeClasses(ColumnCache batch, int[] newClasses) {
-        // A change has the position in the batch above the previous class. Listing them first avoids an unpredictable
-        // branch.
-        int[] changes = CHANGES.get().resize(batch.getVertexCount());
-        int changeCount = 0;
-        for (int position = 0; position < batch.getVertexCount(); position++) {
-            int previousClass = classes.getClass(batch.getVertex(position));
-            changes[changeCount] = (position << Byte.SIZE) | (previousClass & 0xFF);
-            changeCount += -((previousClass ^ newClasses[position]) & 0xFF) >>> (Integer.SIZE - 1);
-        }
+        Scratch scratch = SCRATCH.get();
+        int count = batch.copyBatch(scratch.vertices, scratch.ids);
+        int[] previousClasses = scratch.previousClasses;
+        classes.readClasses(scratch.vertices, count, previousClasses);
+        // Listing the changes first avoids an unpredictable branch.
+        int changeCount = Arrays.equals(previousClasses, 0, count, newClasses, 0, count)
+                ? 0
+                : listChanges(previousClasses, newClasses, count, scratch.changedPositions);
         for (int index = 0; index < changeCount; index++) {
-            int position = changes[index] >>> Byte.SIZE;
-            int previousClass = (byte) changes[index];
-            classes.replaceClass(batch.getVertex(position), previousClass, newClasses[position]);
-            int cohort = Selection.computeCohort(batch.getVertexId(position));
-            addToSize(previousClass, cohort, -1);
-            addToSize(newClasses[position], cohort, 1);
+            int position = scratch.changedPositions[index];
+            classes.replaceClass(scratch.vertices[position], previousClasses[position], newClasses[position]);
+            int cohort = Selection.computeCohort(scratch.ids[position]);
+            sizes.moveMember(cohort, previousClasses[position], newClasses[position]);
         }
+    }
+
+    private static int listChanges(int[] previousClasses, int[] newClasses, int count, int[] positions) {
+        int changeCount = 0;
+        for (int position = 0; position < count; position++) {
+            NativeMemory.setElement(positions, changeCount, position);
+            changeCount += -((previousClasses[position] ^ newClasses[position]) & 0xFF) >>> (Integer.SIZE - 1);
+        }
+        return changeCount;
     }
 
     /** The first round reads only the sizes, and a later one a single cohort per class. */
@@ -76,7 +89,7 @@ final class CandidateIndex {
                         state.getWindow(classIndex).isComplete(globals) ? 0 : listWindow(globals, classIndex, term);
             }
         } else {
-            sizes.getAll(0, counts.length, counts);
+            sizes.copySizes(counts);
         }
         state.appendCounts(term, counts);
     }
@@ -93,6 +106,7 @@ final class CandidateIndex {
             int firstUndecided = vertices.getSize();
             if (isScanCheaper(classIndex, lastRank + 1)) {
                 classes.appendMembers(classIndex, vertices);
+                retainCohorts(tickKey, lastRank, vertices, firstUndecided);
             } else {
                 for (int cohortRank = 0; cohortRank <= lastRank; cohortRank++) {
                     firstUndecided = vertices.getSize();
@@ -120,6 +134,26 @@ final class CandidateIndex {
         return precedingCount;
     }
 
+    /** Removes the elements of {@code vertices}, from {@code start}, whose cohort has a rank above {@code lastRank}. */
+    private void retainCohorts(long tickKey, int lastRank, IndexList vertices, int start) {
+        if (vertices.getSize() - start <= lastRank) {
+            return; // Their ranks cost less than the flags.
+        }
+        byte[] flags = SCRATCH.get().cohortFlags;
+        Arrays.fill(flags, (byte) 0);
+        for (int cohortRank = 0; cohortRank <= lastRank; cohortRank++) {
+            flags[Selection.findCohort(tickKey, cohortRank)] = 1;
+        }
+        int[] values = vertices.getValues();
+        int count = start;
+        for (int index = start, end = vertices.getSize(); index < end; index++) {
+            int vertex = values[index];
+            NativeMemory.setElement(values, count, vertex);
+            count += flags[Selection.computeCohort(graph.getVertexId(vertex))];
+        }
+        vertices.resize(count);
+    }
+
     private void retainSelected(long[] globals, RankWindow window, IndexList vertices, int start) {
         long tickKey = computeTickKey(globals);
         int[] values = vertices.getValues();
@@ -132,19 +166,20 @@ final class CandidateIndex {
     }
 
     private boolean isScanCheaper(int classIndex, long cohortCount) {
-        long classSize = classSizes[classIndex];
+        long classSize = sizes.getClassSize(classIndex);
         // A cohort without a member is skipped.
         long visitedCount = cohortCount * Math.min(classSize, Selection.COHORT_COUNT) / Selection.COHORT_COUNT;
-        return classes.getWordCount() + RANK_COST * classSize
-                < RANK_COST * cohortCount
+        return classes.getWordCount() + CLASS_MEMBER_COST * classSize
+                < COHORT_COST * visitedCount
                         + COHORT_MEMBER_COST * visitedCount * graph.getVertexCount() / Selection.COHORT_COUNT;
     }
 
     private void appendMembers(int classIndex, int cohort, IndexList vertices) {
-        if (sizes.get(classIndex * Selection.COHORT_COUNT + cohort) > 0) {
-            int start = vertices.getSize();
-            cohorts.appendVertices(cohort, vertices);
-            classes.retainClass(classIndex, vertices, start);
+        if (sizes.getSize(classIndex, cohort) > 0) {
+            IndexList members = SCRATCH.get().members;
+            cohorts.listVertices(cohort, members);
+            classes.retainClass(classIndex, members);
+            vertices.appendAll(members.getValues(), members.getSize());
         }
     }
 
@@ -154,14 +189,5 @@ final class CandidateIndex {
 
     private long computeTickKey(long[] globals) {
         return state.selection().computeTickKey(state.getTick(globals));
-    }
-
-    private void addToSize(int classIndex, int cohort, int delta) {
-        if (classIndex != Selection.NO_CLASS) {
-            // A corrupt class must not become an address.
-            int index = Objects.checkIndex(classIndex, classCount) * Selection.COHORT_COUNT + cohort;
-            sizes.set(index, sizes.get(index) + delta);
-            classSizes[classIndex] += delta;
-        }
     }
 }

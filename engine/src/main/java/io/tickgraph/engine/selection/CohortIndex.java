@@ -4,8 +4,10 @@ import io.tickgraph.api.Selection;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /** The vertices of a shard, sorted by {@link Selection#computeCohort}. It is built on first use. */
 final class CohortIndex {
@@ -22,7 +24,8 @@ final class CohortIndex {
         entries.enableAccessTracking();
     }
 
-    void appendVertices(int cohort, IndexList vertices) {
+    /** Replaces the content of {@code vertices} with those of {@code cohort}, ascending. */
+    void listVertices(int cohort, IndexList vertices) {
         // Fault injection can allocate the array before it is sorted.
         if (!entries.isAllocated() || entries.getAndMark(0) == 0) {
             sortVertices();
@@ -32,10 +35,20 @@ final class CohortIndex {
         // A corrupt entry must not become an address.
         Objects.checkFromToIndex(start, end, VERTICES_START + graph.getVertexCount());
         entries.markAccessed(start, end);
-        int offset = vertices.getSize() - start;
-        int[] values = vertices.resize(offset + end);
-        for (int index = start; index < end; index++) {
-            values[offset + index] = Objects.checkIndex((int) entries.get(index), graph.getVertexCount());
+        int[] values = vertices.resize(end - start);
+        UnsafeApi.copyMemory(
+                null,
+                entries.getAddress(start),
+                values,
+                NativeMemory.INT_ARRAY_OFFSET,
+                (long) (end - start) * Integer.BYTES);
+        int maxVertex = graph.getVertexCount() - 1;
+        int signs = 0;
+        for (int index = 0; index < end - start; index++) {
+            signs |= values[index] | (maxVertex - values[index]);
+        }
+        if (signs < 0) {
+            throw new IndexOutOfBoundsException("A vertex of cohort=" + cohort + " is outside 0.." + maxVertex);
         }
     }
 

@@ -11,7 +11,8 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,12 +24,15 @@ public final class ShardSelection {
 
     // The selected vertices of the current tick, in both forms.
     private final IndexList selectedList = new IndexList();
-    private final BitSet selectedVertices = new BitSet();
+    private long[] selectedWords = LongArrays.EMPTY_ARRAY;
+
+    private final int vertexCount;
 
     private final NavigableMap<Integer, long[]> wordsByTick = new TreeMap<>();
     private boolean isIndexed;
 
-    private ShardSelection(SelectionState state, CandidateIndex index) {
+    private ShardSelection(SelectionState state, CandidateIndex index, int vertexCount) {
+        this.vertexCount = vertexCount;
         this.state = state;
         this.index = index;
     }
@@ -47,7 +51,7 @@ public final class ShardSelection {
                             "classes of selection " + state.selection().name(), index.classes.words);
                     shardState.addCheckedState(
                             "class sizes of selection " + state.selection().name(), index.sizes);
-                    return new ShardSelection(state, index);
+                    return new ShardSelection(state, index, graph.getVertexCount());
                 })
                 .toArray(ShardSelection[]::new);
     }
@@ -69,6 +73,11 @@ public final class ShardSelection {
     /** Returns whether each updated vertex must be passed to {@link #storeClasses}. */
     public boolean isIndexed() {
         return isIndexed;
+    }
+
+    /** Returns whether the tick of {@code globals} reads or maintains the index. */
+    public boolean isInUse(long[] globals) {
+        return isIndexed || state.getTick(globals) != 0;
     }
 
     /** Makes the next active tick classify every vertex. */
@@ -107,13 +116,10 @@ public final class ShardSelection {
 
     /** Finds the selected vertices, before any vertex changes. {@code changesAll} discards the index afterwards. */
     public void beginTick(GlobalsView view, boolean changesAll) {
-        selectedVertices.clear();
         selectedList.resize(0);
         if (state.getTick(view.globals()) != 0) {
             index.appendSelectedVertices(view.globals(), selectedList);
-            for (int position = 0; position < selectedList.getSize(); position++) {
-                selectedVertices.set(selectedList.getValues()[position]);
-            }
+            markSelectedVertices();
             wordsByTick.put(view.tick(), state.copyWords(view.globals()));
             if (wordsByTick.size() > ShardExecutor.MAX_REPEATABLE_SETUP_COUNT) {
                 wordsByTick.pollFirstEntry();
@@ -128,6 +134,34 @@ public final class ShardSelection {
     }
 
     public boolean isSelected(int vertex) {
-        return selectedVertices.get(vertex);
+        return selectedList.getSize() > 0 && getBit(vertex) != 0;
+    }
+
+    /** Stores 1 for each selected one of the first {@code count} of {@code vertices}, and 0 for the others. */
+    public void flagSelected(int[] vertices, int count, long[] flags) {
+        if (selectedList.getSize() == 0) {
+            Arrays.fill(flags, 0, count, 0);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            flags[row] = getBit(vertices[row]);
+        }
+    }
+
+    private long getBit(int vertex) {
+        return (selectedWords[vertex >>> IndexSet.WORD_SHIFT] >>> vertex) & 1;
+    }
+
+    /** Overwrites all words, since they have no checksum. */
+    private void markSelectedVertices() {
+        int count = selectedList.getSize();
+        if (count > 0) {
+            selectedWords = LongArrays.ensureCapacity(selectedWords, IndexSet.countWords(vertexCount), 0);
+            Arrays.fill(selectedWords, 0);
+        }
+        int[] vertices = selectedList.getValues();
+        for (int position = 0; position < count; position++) {
+            selectedWords[vertices[position] >>> IndexSet.WORD_SHIFT] |= 1L << vertices[position];
+        }
     }
 }

@@ -1,14 +1,19 @@
 package io.tickgraph.engine.selection;
 
+import io.tickgraph.api.Selection;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** The class of each vertex plus one, in as few bits as the classes need. Each bit of 64 consecutive vertices is a word. */
 final class VertexClasses {
+    private static final ThreadLocal<IndexList> CLASSES = ThreadLocal.withInitial(IndexList::new);
+    private static final ThreadLocal<long[]> MATCHES = ThreadLocal.withInitial(() -> new long[Long.SIZE]);
+
     private final int vertexCount;
     private final int bitCount;
 
@@ -26,14 +31,35 @@ final class VertexClasses {
         return IndexSet.countWords(vertexCount) * bitCount;
     }
 
-    int getClass(int vertex) {
-        int firstWord = (vertex >>> IndexSet.WORD_SHIFT) * bitCount;
-        int code = 0;
-        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-        for (int bit = 0; Integer.compareUnsigned(bit, bitCount) < 0; bit++) {
-            code |= ((int) (words.getAndMark(firstWord + bit) >>> vertex) & 1) << bit;
+    /** Stores the classes of the first {@code count} of the ascending {@code vertices}. */
+    void readClasses(int[] vertices, int count, int[] classes) {
+        markVertices(vertices, count);
+        Arrays.fill(classes, 0, count, Selection.NO_CLASS);
+        for (int bit = 0; bit < bitCount; bit++) {
+            addBits(words.getAddress(bit), (long) bitCount * Long.BYTES, bit, vertices, count, classes);
         }
-        return code - 1;
+    }
+
+    private static void addBits(long address, long strideBytes, int bit, int[] vertices, int count, int[] classes) {
+        for (int position = 0; position < count; position++) {
+            int vertex = vertices[position];
+            long word = UnsafeApi.getLong(address + (vertex >>> IndexSet.WORD_SHIFT) * strideBytes);
+            classes[position] += ((int) (word >>> vertex) & 1) << bit;
+        }
+    }
+
+    private void markVertices(int[] vertices, int count) {
+        int start = (vertices[0] >>> IndexSet.WORD_SHIFT) * bitCount;
+        int end = ((vertices[count - 1] >>> IndexSet.WORD_SHIFT) + 1) * bitCount;
+        if ((end - start) >>> CheckedArray.PAGE_SHIFT <= count / 2) {
+            words.markAccessed(start, end);
+            return;
+        }
+        for (int position = 0; position < count; position++) {
+            int firstWord = (vertices[position] >>> IndexSet.WORD_SHIFT) * bitCount;
+            words.markAccessed(firstWord);
+            words.markAccessed(firstWord + bitCount - 1);
+        }
     }
 
     void replaceClass(int vertex, int previousClass, int classIndex) {
@@ -43,17 +69,17 @@ final class VertexClasses {
         }
     }
 
-    /** Removes the elements of {@code vertices}, from {@code start}, that are in another class. */
-    void retainClass(int classIndex, IndexList vertices, int start) {
+    /** Removes the elements of the ascending {@code vertices} that are in another class. */
+    void retainClass(int classIndex, IndexList vertices) {
         int[] values = vertices.getValues();
-        int count = start;
-        for (int index = start, end = vertices.getSize(); index < end; index++) {
-            int vertex = values[index];
-            int firstWord = (vertex >>> IndexSet.WORD_SHIFT) * bitCount;
-            words.markAccessed(firstWord);
-            words.markAccessed(firstWord + bitCount - 1);
-            values[count] = vertex;
-            count += (int) (matchClass(words.getAddress(firstWord), classIndex) >>> vertex) & 1;
+        int count = 0;
+        if (vertices.getSize() > 0) {
+            int[] classes = CLASSES.get().resize(vertices.getSize());
+            readClasses(values, vertices.getSize(), classes);
+            for (int index = 0, end = vertices.getSize(); index < end; index++) {
+                values[count] = values[index];
+                count += (((classes[index] ^ classIndex) & 0xFF) - 1) >>> (Integer.SIZE - 1);
+            }
         }
         vertices.resize(count);
     }
@@ -61,13 +87,19 @@ final class VertexClasses {
     /** Appends all vertices of a class. */
     void appendMembers(int classIndex, IndexList vertices) {
         words.markAccessed(0, getWordCount());
-        long strideBytes = (long) bitCount * Long.BYTES;
-        // Every member has this bit, and most words of a rare class lack it.
-        long testedAddress = words.getAddress(Integer.numberOfTrailingZeros(classIndex + 1));
-        for (int word = 0, wordCount = IndexSet.countWords(vertexCount); word < wordCount; word++) {
-            if (UnsafeApi.getLong(testedAddress + word * strideBytes) != 0) {
-                vertices.appendBits(
-                        word << IndexSet.WORD_SHIFT, matchClass(words.getAddress(word * bitCount), classIndex));
+        long[] matches = MATCHES.get();
+        for (int first = 0, wordCount = IndexSet.countWords(vertexCount); first < wordCount; first += matches.length) {
+            int count = Math.min(matches.length, wordCount - first);
+            Arrays.fill(matches, -1);
+            long anyMatches = -1;
+            // Every member has the first of these bits, and most words of a rare class lack it.
+            for (int step = 0; step < bitCount && anyMatches != 0; step++) {
+                int bit = (Integer.numberOfTrailingZeros(classIndex + 1) + step) % bitCount;
+                long inversion = (((classIndex + 1) >>> bit) & 1) - 1L;
+                anyMatches = retainWords(words.getAddress(first * bitCount + bit), inversion, count, matches);
+            }
+            if (anyMatches != 0) {
+                vertices.appendSparseWords(first << IndexSet.WORD_SHIFT, matches, count);
             }
         }
         if (vertices.getSize() > 0) {
@@ -76,12 +108,14 @@ final class VertexClasses {
         }
     }
 
-    /** Returns a bit for each of the 64 vertices at {@code address} that is in a class. */
-    private long matchClass(long address, int classIndex) {
-        long matches = -1;
-        for (int bit = 0; Integer.compareUnsigned(bit, bitCount) < 0; bit++) {
-            matches &= UnsafeApi.getLong(address + (long) bit * Long.BYTES) ^ ((((classIndex + 1) >>> bit) & 1) - 1L);
+    /** Intersects {@code matches} with one bit of each 64 vertices from {@code address}, and returns their union. */
+    private long retainWords(long address, long inversion, int count, long[] matches) {
+        long strideBytes = (long) bitCount * Long.BYTES;
+        long union = 0;
+        for (int index = 0; index < count; index++) {
+            matches[index] &= UnsafeApi.getLong(address + index * strideBytes) ^ inversion;
+            union |= matches[index];
         }
-        return matches;
+        return union;
     }
 }

@@ -1,7 +1,7 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.state.ColumnCache;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The ascending vertices of a block: a whole batch of the {@link ColumnCache}, or a selection from another block. */
@@ -10,7 +10,7 @@ final class BlockRows {
     private final long[] ownIds = new long[ColumnCache.BATCH_SIZE];
 
     /** The parent's row for each row, unless the block has all of them. */
-    private final int[] parentRows = new int[ColumnCache.BATCH_SIZE];
+    private final long[] parentRows = new long[ColumnCache.BATCH_SIZE];
 
     private @Nullable BlockRows parent;
     private int count;
@@ -28,10 +28,7 @@ final class BlockRows {
 
     void selectRows(BlockRows source, long[] conditions) {
         parent = source;
-        count = countNonZero(conditions, source.count);
-        if (count > 0 && !hasAllRows()) {
-            listNonZero(conditions, source.count, parentRows);
-        }
+        count = BlockLoops.listNonZero(conditions, source.count, parentRows);
         vertices = null;
         ids = null;
     }
@@ -42,15 +39,13 @@ final class BlockRows {
 
     /** Returns the position of {@code row} in the batch. */
     int getPosition(int row) {
-        return parent == null ? row : parent.getPosition(hasAllRows() ? row : parentRows[row]);
+        return parent == null ? row : parent.getPosition(hasAllRows() ? row : (int) parentRows[row]);
     }
 
     int[] getVertices() {
         if (vertices == null) {
             int[] parentVertices = requireParent().getVertices();
-            for (int row = 0; !hasAllRows() && row < count; row++) {
-                ownVertices[row] = parentVertices[parentRows[row]];
-            }
+            BlockLoops.gatherRows(parentVertices, parentRows, hasAllRows() ? 0 : count, ownVertices);
             vertices = hasAllRows() ? parentVertices : ownVertices;
         }
         return vertices;
@@ -70,9 +65,7 @@ final class BlockRows {
         if (hasAllRows()) {
             System.arraycopy(parentColumn, 0, output, 0, count);
         } else {
-            for (int row = 0; row < count; row++) {
-                output[row] = parentColumn[parentRows[row]];
-            }
+            BlockLoops.gatherRows(checkLength(parentColumn), parentRows, count, output);
         }
         return output;
     }
@@ -81,31 +74,15 @@ final class BlockRows {
         if (hasAllRows()) {
             System.arraycopy(column, 0, parentColumn, 0, count);
         } else {
-            for (int row = count - 1; row >= 0; row--) {
-                parentColumn[parentRows[row]] = column[row];
-            }
+            BlockLoops.scatterRows(column, parentRows, count, checkLength(parentColumn));
         }
     }
 
-    /** Is vectorized, and most selections have no row or all rows. */
-    private static int countNonZero(long[] conditions, int rowCount) {
-        long sum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            sum += testNonZero(conditions[row]);
+    private long[] checkLength(long[] parentColumn) {
+        if (count > 0) {
+            Objects.checkIndex(parentRows[count - 1], parentColumn.length);
         }
-        return (int) sum;
-    }
-
-    private static void listNonZero(long[] conditions, int rowCount, int[] rows) {
-        long size = 0;
-        for (int row = 0; row < rowCount; row++) {
-            NativeMemory.setElement(rows, size, row);
-            size += testNonZero(conditions[row]);
-        }
-    }
-
-    private static long testNonZero(long value) {
-        return (value | -value) >>> (Long.SIZE - 1);
+        return parentColumn;
     }
 
     private boolean hasAllRows() {

@@ -5,7 +5,6 @@ import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
@@ -13,6 +12,7 @@ import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
+import io.tickgraph.engine.kernel.KernelTables;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
@@ -28,9 +28,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
+/** A shard whose state is in checked columns. It guards and captures that state, and its {@link TickSteps} advance it. */
 final class ColumnarExecutor implements ShardExecutor {
     private final ModelDefinition model;
     private final DeclaredPlan plan;
@@ -38,9 +39,9 @@ final class ColumnarExecutor implements ShardExecutor {
     private final MemorySegment shardFile;
     private final NativeArena arena = NativeArena.createWithHugePages();
     private final ShardState state;
-    private final ShardSchedule schedule;
     private final ShardSignals signals;
     private final OutputCollector output;
+    private final TickSteps steps;
     private final VertexUpdater updater;
     private final CheckedLong lastTick = new CheckedLong();
     private final CheckedLong nextWakeTick = new CheckedLong();
@@ -72,17 +73,19 @@ final class ColumnarExecutor implements ShardExecutor {
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
-        schedule = new ShardSchedule(model, state, graph.getVertexCount(), arena);
+        var schedule = new ShardSchedule(model, state, graph.getVertexCount(), arena);
         signals = new ShardSignals(program.signalProgram(), topology, state, arena);
         output = new OutputCollector(model, graph);
-        updater = new VertexUpdater(
-                program,
-                graph,
-                state,
+        ShardSelection[] selections = ShardSelection.createSelections(plan, graph, state, arena);
+        Function<ProgramLoops, GeneralSteps> createGeneralSteps = loops -> new GeneralSteps(
                 schedule,
                 signals,
-                output,
-                ShardSelection.createSelections(plan, graph, state, arena));
+                new VertexUpdater(program, loops, graph, state, schedule, signals, output, selections));
+        KernelTables tables = program.kernelTables();
+        steps = tables == null
+                ? createGeneralSteps.apply(program.loops())
+                : new KernelSteps(tables, program.loops(), createGeneralSteps, graph, state, output, arena);
+        updater = steps.getUpdater();
         lastTick.set(-1);
         state.addCheckedState("last tick", lastTick);
         state.addCheckedState("next wake tick", nextWakeTick);
@@ -96,6 +99,7 @@ final class ColumnarExecutor implements ShardExecutor {
             if (!updater.canAnswerRound(globals, getLastTick())) {
                 return new long[0];
             }
+            steps.rollBackEarlyWork();
             var term = new SetupTerm();
             term.appendSummands(
                     updater.runSetupRound(vertices -> plan.computeHistograms(globals, model, graph, vertices)));
@@ -110,47 +114,36 @@ final class ColumnarExecutor implements ShardExecutor {
             throw deferredFailure;
         }
         checkArguments(tick, globals, inbox);
+        SimdWarmUp.recordVertexTicks(graph.getVertexCount());
         return accessState(() -> computeTick(tick, globals, inbox));
     }
 
     private TickResult computeTick(int tick, long[] globals, BatchSet inbox) {
         GlobalsView view = plan.createView(tick, globals);
-        boolean startsFork = plan.startsFork(globals);
         state.beginTick();
         if (tick > getLastTick() + 1) {
             signals.skipTicks();
         }
-        updater.beginTick(view, startsFork);
-        if (startsFork) {
-            updater.adaptVerticesToFork(tick);
-        }
-        long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, startsFork);
-        if (tick == 0) {
-            updater.initializeVertices();
-        } else {
-            updater.executeUpdates(view);
-        }
-        long sentCount = signals.finishTick();
-        schedule.finishTick();
+        TickSteps.Traffic traffic = steps.executeTick(view, inbox, plan.startsFork(globals));
         lastTick.set(tick);
         nextWakeTick.set(findNextWakeTick());
         lastView = view;
         lastViewHash = Checksums.weighWords(view.globals());
         auxiliaryHash = hashAuxiliaryState();
         return new TickResult(
-                signals.encodeOutbox(),
+                traffic.outbox(),
                 state.getDigest(),
-                NetEffects.appliesTo(model) ? auxiliaryHash : 0,
+                auxiliaryHash,
                 updater.drainContributions(),
                 (int) nextWakeTick.get(),
-                sentCount,
-                appliedCount,
+                traffic.sentCount(),
+                traffic.appliedCount(),
                 output.drainOutput());
     }
 
     @Override
     public void setCrossChecking(boolean isEnabled) {
-        updater.setCrossChecking(isEnabled && NetEffects.appliesTo(model));
+        updater.setCrossChecking(isEnabled && model.scenarioVersion() > ScenarioHistory.THIRD_VERSION);
     }
 
     @Override
@@ -161,13 +154,7 @@ final class ColumnarExecutor implements ShardExecutor {
         }
         lastView = null;
         try {
-            modifyState(() -> {
-                signals.prepareDelivery(sendingTick);
-                if (nextWakeTick.get() == sendingTick.tick() + 1L) {
-                    // The prediction evaluates thresholds on the counters of the tick before.
-                    updater.executeEarlyUpdates(plan.createView(sendingTick.tick() + 1, sendingTick.globals()));
-                }
-            });
+            modifyState(() -> steps.prepareNextTick(sendingTick, nextWakeTick.get() == sendingTick.tick() + 1L));
         } catch (ModelException failure) {
             deferredFailure = failure;
             inconsistent = false; // The state after the last tick is intact and may still be captured.
@@ -187,7 +174,7 @@ final class ColumnarExecutor implements ShardExecutor {
     @Override
     public long computeFullDigest() {
         return accessState(() -> {
-            updater.rollBackEarlyUpdates();
+            steps.rollBackEarlyWork();
             return state.computeFullDigest();
         });
     }
@@ -236,16 +223,20 @@ final class ColumnarExecutor implements ShardExecutor {
     public void close() {
         closed = true;
         state.abortCapture();
+        steps.close();
         arena.close();
     }
 
+    long getNativeBytes() {
+        return arena.getSizeBytes();
+    }
+
     private byte[] encodeAuxiliaryState() {
-        updater.rollBackEarlyUpdates();
+        steps.rollBackEarlyWork();
         var encoded = new ByteWriter();
         encoded.writeVarint(graph.getShardIndex());
         encoded.writeVarint(getLastTick() + 1L);
-        schedule.writeState(encoded);
-        signals.writeState(encoded);
+        steps.writeState(encoded);
         return encoded.copyBytes();
     }
 
@@ -253,18 +244,14 @@ final class ColumnarExecutor implements ShardExecutor {
         int capturedShard = input.readCount();
         ByteReader.checkFormat(capturedShard == graph.getShardIndex(), "the capture belongs to shard=" + capturedShard);
         lastTick.set(input.readCount() - 1L);
-        schedule.restoreState(input);
-        signals.restoreState(input);
+        steps.restoreState(input);
         nextWakeTick.set(findNextWakeTick());
         auxiliaryHash = hashAuxiliaryState();
     }
 
     /** See {@link TickResult#auxiliaryHash}. State that captures omit must stay out, since a restore changes it. */
     private long hashAuxiliaryState() {
-        // A fork inherits the unsent payloads of an earlier version's ticks, which depend on the executor's history.
-        boolean includesPayloads = model.firstJarVersion() > ScenarioHistory.THIRD_VERSION;
-        long hash = Checksums.extendHash(state.hashAuxiliaryColumns(includesPayloads), schedule.hashState());
-        return Checksums.extendHash(hash, signals.hashState());
+        return steps.hashState(state.hashAuxiliaryColumns());
     }
 
     private int getLastTick() {
@@ -273,19 +260,20 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private int findNextWakeTick() {
         int tick = getLastTick();
-        return tick < 0 || signals.needsNextTick() ? tick + 1 : schedule.getNextUpdateTick(tick);
+        return tick < 0 ? 0 : steps.findNextWakeTick(tick);
     }
 
     private void checkArguments(int tick, long[] globals, BatchSet inbox) {
         checkUsable();
+        int lastSource = inbox.getBatchCount() == 0 ? -1 : inbox.peers()[inbox.getBatchCount() - 1];
         if (tick <= getLastTick()
                 || tick > nextWakeTick.get()
-                || inbox.getShardCount() != graph.getShardCount()
+                || lastSource >= graph.getShardCount()
                 || plan.needsSetup(globals)) {
             verifyChecksums();
             throw new RejectedTickException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
-                    + ": lastTick=" + getLastTick() + ", nextWakeTick=" + nextWakeTick.get() + ", inbox shardCount="
-                    + inbox.getShardCount() + ", needsSetup=" + plan.needsSetup(globals));
+                    + ": lastTick=" + getLastTick() + ", nextWakeTick=" + nextWakeTick.get() + ", lastSource="
+                    + lastSource + ", needsSetup=" + plan.needsSetup(globals));
         }
     }
 

@@ -18,7 +18,7 @@ record CursorScaleFilter(ShardVertex cursor, int vertexCount, Map<Integer, ReadL
         }
         minUnits.resize(0);
         ReadLoop loop = Objects.requireNonNull(loops.get(type.index()));
-        cursor.readVertices(candidates, candidateCount, (vertex, count) -> {
+        cursor.readVertices(candidates, candidateCount, true, (vertex, count) -> {
             int offset = minUnits.getSize();
             loop.readVertices(vertex, count, minUnits.resize(offset + count), offset);
         });

@@ -35,13 +35,26 @@ final class InliningDirective {
     private static final Set<String> CLASS_PREFIXES = new LinkedHashSet<>(
             List.of(ShardVertex.class.getName(), ScopedProgram.class.getName(), Vertex.class.getPackageName()));
 
+    private static boolean isInstalled;
+
     private InliningDirective() {}
 
     /** Inlines the package of {@code program}. A failure costs only speed. */
     static synchronized void addProgram(VertexProgram program) {
-        if (!CLASS_PREFIXES.add(findClassPrefix(program))) {
-            return;
+        if (CLASS_PREFIXES.add(findClassPrefix(program))) {
+            installPatterns();
         }
+    }
+
+    /** Also inlines the shared methods of the {@code *Simd} classes, and keeps the loops of those from being inlined. */
+    static synchronized void ensureInstalled() {
+        if (!isInstalled) {
+            installPatterns();
+        }
+    }
+
+    private static void installPatterns() {
+        isInstalled = true;
         String patterns = CLASS_PREFIXES.stream()
                 .map(prefix -> "\"+" + prefix.replace('.', '/') + "*.*\"")
                 .collect(Collectors.joining(", "));
@@ -51,7 +64,7 @@ final class InliningDirective {
                     [{match: "*UpdateLoopTemplate+*.updateVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
                      {match: "*ReadLoopTemplate+*.readVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
                      {match: "*EdgeLoopTemplate+*.*", c2: {inline: [%1$s, %2$s, %3$s, %4$s]}},
-                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", "-*ReadLoopTemplate+*.readVertices", "-*EdgeLoopTemplate+*.evaluateEdges", "-*EdgeLoopTemplate+*.computeLevels", %3$s]}]
+                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", "-*ReadLoopTemplate+*.readVertices", "-*EdgeLoopTemplate+*.evaluateEdges", "-*EdgeLoopTemplate+*.computeLevels", "-*Simd.*", "+*Lanes.*", %3$s]}]
                     """.formatted(EXCLUDED_PATTERNS, patterns, MEMORY_ACCESS_PATTERN, CURSOR_PATTERNS));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())

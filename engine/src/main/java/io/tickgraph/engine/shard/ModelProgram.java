@@ -1,12 +1,14 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
+import io.tickgraph.api.event.EventProgram;
 import io.tickgraph.engine.GlobalPlan;
-import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.kernel.KernelTables;
 import io.tickgraph.engine.signal.ShardTopology;
 import io.tickgraph.engine.signal.SignalProgram;
 import io.tickgraph.engine.state.ColumnCache;
@@ -14,15 +16,21 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.ShardStatistics;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
-/** A configured model for the sharded engine. */
+/**
+ * A configured model for the sharded engine.
+ *
+ * @param kernelTables null unless the event kernel executes it
+ */
 record ModelProgram(
         ModelDefinition model,
         GraphManifest manifest,
         DeclaredPlan plan,
         ProgramLoops loops,
         int blockLength,
-        SignalProgram signalProgram)
+        SignalProgram signalProgram,
+        @Nullable KernelTables kernelTables)
         implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
@@ -53,7 +61,8 @@ record ModelProgram(
                 DeclaredPlan.createFor(model),
                 ProgramLoops.createLoops(model, specialized),
                 blockLength,
-                new SignalProgram(model.signalTypes(), specialized, NetEffects.appliesTo(model)));
+                new SignalProgram(model.signalTypes(), specialized),
+                model.program() instanceof EventProgram events ? KernelTables.createTables(model, events) : null);
     }
 
     @Override
@@ -68,6 +77,7 @@ record ModelProgram(
                         .sum()
                 + model.timers().stream().filter(Timer::isDerived).count() * Integer.BYTES
                 + model.signalTypes().stream()
+                        .filter(this::isKeptByVertex)
                         .mapToLong(type -> 1L + type.payloadBytes())
                         .sum();
         return vertexBytes * manifest.shards().get(shard).vertexCount();
@@ -89,7 +99,8 @@ record ModelProgram(
                         ? WAKE_DRAW_BYTES_PER_VERTEX
                         : 0)
                 + signalProgram.estimateVertexBytes(
-                        meanDegree, cutDegree, manifest.schema().directed());
+                        meanDegree, cutDegree, manifest.schema().directed(), this::isKeptByVertex)
+                + (kernelTables == null ? 0 : kernelTables.estimateVertexBytes(meanDegree));
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
     }
 
@@ -104,6 +115,11 @@ record ModelProgram(
                 .mapToLong(type -> type.perEdge() ? 16L : 8L)
                 .sum();
         return (HEAP_BYTES_PER_PEER_SHARD + senderBytes) * manifest.shardCount();
+    }
+
+    /** Returns false for the types of attempts, whose memory follows their number. */
+    private boolean isKeptByVertex(SignalType type) {
+        return kernelTables == null || !type.perEdge();
     }
 
     @Override

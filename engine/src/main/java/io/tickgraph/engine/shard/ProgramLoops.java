@@ -5,6 +5,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.VertexProgram;
+import io.tickgraph.api.bulk.BulkClassifier;
 import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
 import java.util.HashMap;
@@ -30,7 +31,9 @@ record ProgramLoops(
             InliningDirective.addProgram(program); // Also for the edge functions in its package.
         }
         List<ReadLoop> classifiers = model.selections().stream()
-                .map(selection -> ReadLoop.createLoop(selection::classifyVertex, specialized))
+                .map(selection -> selection.classifier() instanceof BulkClassifier classifier
+                        ? ReadLoop.readBlock(classifier::classifyRows)
+                        : ReadLoop.createLoop(selection::classifyVertex, specialized))
                 .toList();
         var minWakeUnits = new HashMap<Integer, ReadLoop>();
         for (SignalType type : model.signalTypes()) {

@@ -6,6 +6,8 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RowTable;
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
@@ -14,6 +16,8 @@ import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
+import io.tickgraph.api.bulk.BulkBlock;
+import io.tickgraph.engine.kernel.Draws;
 import io.tickgraph.engine.output.OutputRows;
 import io.tickgraph.engine.signal.AttributeValues;
 import io.tickgraph.engine.state.FieldColumn;
@@ -22,7 +26,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The sharded engine's only {@link VertexBlock}. Each method validates a column and passes it on in one call. */
-record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) implements VertexBlock, OutputRows {
+record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch)
+        implements VertexBlock, BulkBlock, OutputRows {
     /** Returns the cursor's current batch, and ends the use of all earlier blocks on this thread. */
     static ShardBlock createForBatch(ShardVertex cursor) {
         BlockScratch scratch = BlockScratch.getCurrent();
@@ -167,7 +172,7 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
     @Override
     public void writeTimers(Timer timer, long[] dueTicks) {
         if (beginColumnAccess()) {
-            for (int row = 0, end = areValidTicks(dueTicks, getRowCount(), getTick()) ? 0 : getRowCount();
+            for (int row = 0, end = BlockLoops.areValidTicks(dueTicks, getRowCount(), getTick()) ? 0 : getRowCount();
                     row < end;
                     row++) {
                 getVertex(row);
@@ -181,7 +186,7 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
     public long[] drawLongs(RandomStream stream) {
         long[] draws = scratch.takeLongs();
         if (beginColumnAccess()) {
-            drawForIds(cursor.getTickKey(stream), getIds(), getRowCount(), draws);
+            BlockLoops.drawForIds(cursor.getTickKey(stream), getIds(), getRowCount(), draws);
         }
         return draws;
     }
@@ -253,6 +258,46 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
         }
     }
 
+    @Override
+    public long[] allocateColumn() {
+        return scratch.takeLongs();
+    }
+
+    @Override
+    public long[] lookUp(long[] table, long[] indexes) {
+        long[] values = scratch.takeLongs();
+        BlockLoops.lookUp(table, indexes, getRowCount(), values);
+        return values;
+    }
+
+    @Override
+    public long[] drawLongs(RandomStream stream, long[] ticks, long[] drawIndexes, int indexOffset) {
+        long[] draws = scratch.takeLongs();
+        Draws.drawForStays(stream, getIds(), ticks, drawIndexes, indexOffset, getRowCount(), draws);
+        return draws;
+    }
+
+    @Override
+    public long[] flagSelected(Selection selection) {
+        long[] flags = scratch.takeLongs();
+        cursor.getSelection(selection).flagSelected(getVertices(), getRowCount(), flags);
+        return flags;
+    }
+
+    @Override
+    public long[] flagSampled(Sample sample) {
+        long[] ranks = scratch.takeLongs();
+        long[] flags = createColumn();
+        BlockLoops.drawForIds(sample.key(), getIds(), getRowCount(), ranks);
+        long maxRank = cursor.getView().getMaxSampleRank(sample);
+        for (int row = 0, rowCount = getRowCount(); row < rowCount; row++) {
+            if (ranks[row] <= maxRank && getVertex(row).isInSample(sample)) {
+                flags[row] = 1;
+            }
+        }
+        return flags;
+    }
+
     /** Keeps a failure from being attributed to the last single vertex. Returns whether the block has rows. */
     private boolean beginColumnAccess() {
         cursor.leaveVertex();
@@ -262,14 +307,14 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
     private long[] readRawValues(VertexAttribute attribute) {
         long[] values = scratch.takeLongs();
         if (beginColumnAccess()) {
-            cursor.getAttribute(attribute).gatherValues(getVertices(), getRowCount(), values, 0);
+            cursor.getAttribute(attribute).gatherNearby(getVertices(), getRowCount(), values);
         }
         return values;
     }
 
     private long[] readColumn(FieldColumn column) {
         long[] values = scratch.takeLongs();
-        column.readValues(getVertices(), values, getRowCount());
+        cursor.getCache().readValues(column, getVertices(), values, getRowCount());
         return values;
     }
 
@@ -291,22 +336,5 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
             values[row] = (double) integers[row];
         }
         return values;
-    }
-
-    private static boolean areValidTicks(long[] dueTicks, int count, long tick) {
-        long signs = 0;
-        for (int row = 0; row < count; row++) {
-            // The mask orders 0 after all ticks.
-            signs |= (((dueTicks[row] - 1) & Long.MAX_VALUE) - tick)
-                    | (Integer.MAX_VALUE - dueTicks[row])
-                    | dueTicks[row];
-        }
-        return signs >= 0;
-    }
-
-    private static void drawForIds(long tickKey, long[] ids, int count, long[] draws) {
-        for (int row = 0; row < count; row++) {
-            draws[row] = RandomStream.drawWithKey(tickKey, ids[row]);
-        }
     }
 }

@@ -17,6 +17,7 @@ final class ShardSchedule {
     private final int vertexCount;
     private final TimerIndex[] timerIndexes;
     private final TriggerWakes triggerWakes;
+    private int detachedTimerIndex = -1;
 
     /** The vertices that called {@code stayActive} in the last finished tick. */
     private IndexSet requests;
@@ -45,6 +46,16 @@ final class ShardSchedule {
         return timerIndexes[timer.index()].getColumn();
     }
 
+    /** Returns the index of {@code timer}, which the caller then fires in place of {@link #addDueVertices}. */
+    TimerIndex detachTimer(Timer timer) {
+        detachedTimerIndex = timer.index();
+        return timerIndexes[detachedTimerIndex];
+    }
+
+    boolean hasRequests() {
+        return !requests.isEmpty();
+    }
+
     void activateInNextTick(int vertex) {
         newRequests.add(vertex);
     }
@@ -52,8 +63,10 @@ final class ShardSchedule {
     /** Adds the vertices that have requested an update in {@code tick}, which is positive, to {@code vertices}. */
     void addDueVertices(int tick, IndexSet vertices) {
         vertices.addAll(requests);
-        for (TimerIndex index : timerIndexes) {
-            index.fireTimers(tick, vertices);
+        for (int index = 0; index < timerIndexes.length; index++) {
+            if (index != detachedTimerIndex) {
+                timerIndexes[index].fireTimers(tick, vertices);
+            }
         }
     }
 

@@ -18,7 +18,6 @@ import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
-import io.tickgraph.engine.NetEffects;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.global.GroupDeltas;
@@ -105,7 +104,7 @@ final class ShardVertex implements Vertex {
         broadcastSenders = model.signalTypes().stream()
                 .map(type -> type.perEdge() ? null : signals.getBroadcastSender(type))
                 .toArray(BroadcastSender[]::new);
-        groupDeltas = new GroupDeltas(NetEffects.appliesTo(model));
+        groupDeltas = new GroupDeltas();
         tickKeys = new TickKeys(model);
         view = plan.createView(0, plan.createInitialGlobals());
         contributions = output.getContributions();
@@ -159,15 +158,21 @@ final class ShardVertex implements Vertex {
             loop.updateVertices(this, batchSize);
             cache.writeBack();
             output.finishBlock();
+            state.finishBlock(vertices[start], vertices[start + batchSize - 1] + 1);
         }
     }
 
-    /** Like {@link #visitVertices}, for a loop that only reads attributes and fields. */
-    void readVertices(int[] vertices, int count, UpdateLoop loop) {
+    /** Like {@link #visitVertices}, for a loop that only reads attributes and fields. Unless {@code areAscending}, they may be in any order and repeat. */
+    void readVertices(int[] vertices, int count, boolean areAscending, UpdateLoop loop) {
         cache = ColumnCache.getCurrent();
         for (int start = 0; start < count; start += blockLength) {
             int batchSize = Math.min(count - start, blockLength);
-            cache.beginBatch(graph, vertices, start, batchSize);
+            if (areAscending) {
+                cache.beginBatch(graph, vertices, start, batchSize);
+            } else {
+                cache.beginUnorderedBatch(graph, vertices, start, batchSize);
+            }
+            leaveVertex();
             loop.updateVertices(this, batchSize);
         }
     }
@@ -227,6 +232,10 @@ final class ShardVertex implements Vertex {
     FieldColumn evictTimer(Timer timer) {
         cache.evictColumn(TIMER_KEYS - timer.index());
         return timers[timer.index()];
+    }
+
+    ShardSelection getSelection(Selection selection) {
+        return selections[selection.index()];
     }
 
     long getTickKey(RandomStream stream) {
@@ -411,6 +420,10 @@ final class ShardVertex implements Vertex {
         output.addCounterDelta(this, vertex, counter.index(), delta);
     }
 
+    void registerGroups() {
+        output.registerGroups(this, vertex);
+    }
+
     @Override
     public long getCounter(Counter counter) {
         abortIfEarly();
@@ -466,7 +479,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public boolean isSelected(Selection selection) {
-        return selections[selection.index()].isSelected(vertex);
+        return getSelection(selection).isSelected(vertex);
     }
 
     @Override

@@ -12,6 +12,11 @@ import io.tickgraph.graph.GraphManifest;
 /** The sharded engine, which workers execute. */
 public final class ShardedEngine implements Engine {
 
+    /** Starts to compile the vector loops in the background, for a process that expects a large run. */
+    public static void startWarmUp() {
+        SimdWarmUp.recordVertexTicks(SimdWarmUp.START_VERTEX_TICKS);
+    }
+
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
         GraphManifest manifest = GraphManifest.parseJson(graphManifestJson);

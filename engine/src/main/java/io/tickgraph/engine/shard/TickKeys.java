@@ -9,7 +9,7 @@ final class TickKeys {
     private final RandomStream[] streams;
     private final long[] tickKeys;
 
-    /** The logs of a run up to scenario version 3 have the draws of the declared stream with the same index. Its forks continue them unless they replace the jar. */
+    /** The results of a run up to scenario version 3 have the draws of the declared stream with the same index. Its forks continue them unless they replace the jar. */
     private final boolean ignoresDerivedKeys;
 
     private int tick;

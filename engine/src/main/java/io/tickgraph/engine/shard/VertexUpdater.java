@@ -50,6 +50,7 @@ final class VertexUpdater {
 
     private final List<Trigger> triggers;
     private final List<CounterTable> counterTables;
+    private final boolean registersGroups;
     private final VertexProgram vertexProgram;
     private final ProgramLoops loops;
     private final GraphShard graph;
@@ -71,6 +72,7 @@ final class VertexUpdater {
 
     VertexUpdater(
             ModelProgram program,
+            ProgramLoops loops,
             GraphShard graph,
             ShardState state,
             ShardSchedule schedule,
@@ -84,8 +86,9 @@ final class VertexUpdater {
         this.output = output;
         triggers = program.model().triggers();
         counterTables = program.model().counterTables();
+        registersGroups = program.model().registersGroups();
         vertexProgram = program.model().program();
-        loops = program.loops();
+        this.loops = loops;
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
         signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount(), loops.minWakeUnits()));
@@ -117,6 +120,7 @@ final class VertexUpdater {
         earlyView = predictedView;
         undoLog.beginTransaction();
         beginEffects(predictedView);
+        output.beginFirstPass();
         cursor.setPhase(ShardVertex.Phase.EARLY);
         schedule.addDueVertices(tick, earlyVertices);
         if (attemptEarlyUpdates(tick) && output.sumExtraRowBytes() <= MAX_EARLY_ROW_BYTES / graph.getShardCount()) {
@@ -159,12 +163,28 @@ final class VertexUpdater {
     }
 
     void initializeVertices() {
-        visitAllVertices(0, ShardVertex.Phase.REGULAR, loops.initialize(), vertexProgram::initialize);
+        visitAllVertices(
+                0, ShardVertex.Phase.REGULAR, withGroupRegistration(loops.initialize()), vertexProgram::initialize);
     }
 
     void adaptVerticesToFork(int tick) {
-        visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, loops.adaptToFork(), vertexProgram::adaptToFork);
-        output.finishForkPass();
+        visitAllVertices(
+                tick,
+                ShardVertex.Phase.ADAPTING_TO_FORK,
+                withGroupRegistration(loops.adaptToFork()),
+                vertexProgram::adaptToFork);
+    }
+
+    private UpdateLoop withGroupRegistration(UpdateLoop loop) {
+        if (!registersGroups) {
+            return loop;
+        }
+        return (batch, vertexCount) -> {
+            loop.updateVertices(batch, vertexCount);
+            for (int position = 0; position < vertexCount; position++) {
+                batch.moveTo(position).registerGroups();
+            }
+        };
     }
 
     private void visitAllVertices(
@@ -176,8 +196,8 @@ final class VertexUpdater {
         activeVertices.clear();
     }
 
-    /** Executes the updates that were not early. The tick's signals must have been received. */
-    void executeUpdates(GlobalsView view) {
+    /** Executes the updates that were not early, including those that {@code addVertices} adds. The tick's signals must have been received. */
+    void executeUpdates(GlobalsView view, Consumer<IndexSet> addVertices) {
         if (isCrossChecking) {
             schedule.getTriggerWakes().discardDeferrals();
         }
@@ -188,9 +208,11 @@ final class VertexUpdater {
         for (ShardSelection selection : selections) {
             selection.wakeVertices(activeVertices);
         }
-        signals.wakeRecipients(view.tick(), activeVertices); // Last: it prepares the signals of all readers.
+        signals.wakeRecipients(view.tick(), activeVertices);
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
+        addVertices.accept(activeVertices);
+        signals.setReaders(activeVertices);
         visitVertices(
                 view.tick(),
                 activeVertices,
@@ -200,13 +222,21 @@ final class VertexUpdater {
         activeVertices.clear();
     }
 
+    /** Calls {@link ShardVertex#readVertices} for vertices in any order, within a tick. */
+    void readVertices(int[] vertices, int count, UpdateLoop loop) {
+        try {
+            cursor.readVertices(vertices, count, false, loop);
+        } catch (Throwable failure) {
+            throw wrapFailure("at tick=" + cursor.getTick(), failure);
+        }
+    }
+
     long[] drainContributions() {
         return cursor.drainContributions();
     }
 
-    /** Runs a setup round, which receives a function from a vertex index to its view. */
+    /** Runs a setup round, which receives a function from a vertex index to its view. No early work may be pending. */
     long[] runSetupRound(Function<IntFunction<VertexView>, long[]> round) {
-        rollBackEarlyUpdates();
         if (isCrossChecking) {
             int lastVertex = graph.getVertexCount() - 1;
             DryRuns.callInReverse(1, 1, _ -> {
@@ -218,6 +248,16 @@ final class VertexUpdater {
         } catch (Throwable failure) {
             throw wrapFailure("in a sample predicate or a census classifier", failure);
         }
+    }
+
+    /** Returns whether a selection must see the state before the tick of {@code globals}, or each of its changes. */
+    boolean usesSelections(long[] globals) {
+        for (ShardSelection selection : selections) {
+            if (selection.isInUse(globals)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean canAnswerRound(long[] globals, int lastTick) {

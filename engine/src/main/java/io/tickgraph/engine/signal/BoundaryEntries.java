@@ -3,17 +3,18 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.BoundaryRows;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * The boundary entries of ascending senders, grouped by destination shard with a counting sort. The sort is stable, so
- * the boundary indexes of each destination are ascending, as a batch lists them.
+ * the boundary indexes of each destination are ascending, as a batch lists them. Only the elements of
+ * {@link ShardTopology#getDestinationShards} are defined in the arrays by shard.
  */
 final class BoundaryEntries {
     private final IndexList boundaryIndexes = new IndexList();
@@ -30,11 +31,13 @@ final class BoundaryEntries {
     private int signalCount;
 
     /** Replaces the entries with those of {@code senders}, each of which has a tag of {@link BoundaryRows#createTag}. */
-    void loadEntries(GraphShard graph, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows) {
+    void loadEntries(ShardTopology topology, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows) {
+        GraphShard graph = topology.getGraph();
         signalCount = rows.loadEntries(graph, senders.getValues(), tags, senders.getSize());
-        countEntries(graph, rows);
+        countEntries(topology, rows);
         int[] positions = ends.resize(graph.getShardCount());
-        for (int shard = 0, start = 0; shard < graph.getShardCount(); shard++) {
+        int start = 0;
+        for (int shard : topology.getDestinationShards()) {
             positions[shard] = start;
             start += (int) totals[shard];
         }
@@ -62,7 +65,7 @@ final class BoundaryEntries {
     }
 
     int getStart(int destinationShard) {
-        return destinationShard == 0 ? 0 : getEnd(destinationShard - 1);
+        return getEnd(destinationShard) - (int) totals[destinationShard];
     }
 
     int getEnd(int destinationShard) {
@@ -78,7 +81,7 @@ final class BoundaryEntries {
     }
 
     long computeChecksum() {
-        long sum = signalCount;
+        long sum = signalCount + Checksums.weighWords(totals);
         for (IndexList list : List.of(boundaryIndexes, keys, ends)) {
             sum = Hashing.mix64(sum) + SourceList.sumValues(list.getValues(), 0, list.getSize());
         }
@@ -119,12 +122,15 @@ final class BoundaryEntries {
         }
     }
 
-    private void countEntries(GraphShard graph, BoundaryRows rows) {
+    private void countEntries(ShardTopology topology, BoundaryRows rows) {
+        GraphShard graph = topology.getGraph();
         if (totals.length != graph.getShardCount()) {
             totals = new long[graph.getShardCount()];
         }
         long[] sums = totals;
-        Arrays.fill(sums, 0);
+        for (int shard : topology.getDestinationShards()) {
+            sums[shard] = 0;
+        }
         int[] entries = rows.entries;
         int[] tags = rows.entryTags;
         for (int index = 0, count = rows.entryCount; index < count; index++) {

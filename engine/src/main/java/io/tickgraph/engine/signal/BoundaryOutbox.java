@@ -106,7 +106,7 @@ final class BoundaryOutbox {
             tags[index] = BoundaryRows.createTag(vertices[index], 1);
         }
         entries.loadEntries(
-                graph,
+                topology,
                 senders,
                 tags,
                 payloads.length > 0,

@@ -51,7 +51,6 @@ public final class BroadcastSender implements Sender {
     private final RepeatSections repeatSections;
     private final BroadcastChanges changes;
     private final boolean allowsGathering;
-    private final boolean encodesNetEffects;
 
     /** {@link CallList#HAS_PAYLOAD} if the type has a payload; otherwise 0. */
     private final int payloadFlag;
@@ -84,7 +83,6 @@ public final class BroadcastSender implements Sender {
             BroadcastChanges changes,
             CheckedParts parts) {
         SignalType type = plan.type();
-        encodesNetEffects = plan.encodesNetEffects();
         this.changes = changes;
         this.parts = parts;
         graph = topology.getGraph();
@@ -93,7 +91,7 @@ public final class BroadcastSender implements Sender {
         payloadFlag = format.getWordCount() > 0 ? HAS_PAYLOAD : 0;
         allowsGathering = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
         onceSections = new BoundaryOutbox(type, topology, payloads.getColumns());
-        repeatSections = new RepeatSections(type, graph, parts);
+        repeatSections = new RepeatSections(type, topology, parts);
         senders = parts.addPart(new IndexSet(graph.getVertexCount()));
         onceSenders = parts.addPart(new IndexSet(graph.getVertexCount()));
         suspendedCalls = parts.addPart(new SourceList(format.getWordCount()));
@@ -233,13 +231,15 @@ public final class BroadcastSender implements Sender {
     }
 
     @Override
-    public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
+    public void encodeBatch(int destinationIndex, int destinationShard, ByteWriter output, Workspace workspace) {
         onceSections.writeSections(destinationShard, output, workspace);
-        repeatSections.writeSections(destinationShard, output);
-        if (destinationShard == graph.getShardCount() - 1) {
-            onceSections.clearSections();
-            repeatSections.discardChanges();
-        }
+        repeatSections.writeSections(destinationIndex, output);
+    }
+
+    @Override
+    public void finishBatches() {
+        onceSections.clearSections();
+        repeatSections.discardChanges();
     }
 
     @Override
@@ -291,10 +291,7 @@ public final class BroadcastSender implements Sender {
         if (calls.getSize() > 0) {
             parts.markAccessed();
             calls.resolveCalls(senders, onceSenderCount.get() > 0 ? onceSenders : null);
-            if (encodesNetEffects) {
-                calls.clearNewPayloadFlags(); // Only the last payload is compared with the stored one.
-                calls.discardUnsentPayloads();
-            }
+            calls.discardUnsentPayloads();
             payloads.flagNewPayloads(calls, buffers.payloads(), workspace);
             calls.retainCalls(EFFECTIVE_CALLS);
         }

@@ -28,7 +28,7 @@ final class CallList {
     /** Flag: the payload is valid. */
     static final int HAS_PAYLOAD = 8;
 
-    /** Flag: the payload differs from the stored one or, until {@link #clearNewPayloadFlags}, from an earlier call's. */
+    /** The payload differs from the stored one. */
     static final int NEW_PAYLOAD = 16;
 
     /** A shift of an int uses only these bits of its distance, so a selector is applied without a mask. */
@@ -37,7 +37,6 @@ final class CallList {
     /** The calls that add or remove their vertex. */
     static final int TOGGLES = createSelector(flags -> hasFlag(flags, IS_MEMBER) != hasFlag(flags, WAS_MEMBER));
 
-    private static final int NEW_PAYLOADS = createSelector(flags -> hasFlag(flags, NEW_PAYLOAD));
     private static final int UNSENT_PAYLOADS =
             createSelector(flags -> hasFlag(flags, HAS_PAYLOAD) && !hasFlag(flags, IS_MEMBER | ONCE));
     private static final long[][] NO_COLUMNS = new long[0][];
@@ -209,21 +208,12 @@ final class CallList {
         presentFlags = present;
     }
 
-    /** Clears {@link #NEW_PAYLOAD}, which {@link #resolveCalls} sets if a call replaces the payload of an earlier one. */
-    void clearNewPayloadFlags() {
-        clearFlag(NEW_PAYLOADS, NEW_PAYLOAD);
-    }
-
     /** Clears {@link #HAS_PAYLOAD} in each resolved call that stops a broadcast, and has the payload of an earlier call. */
     void discardUnsentPayloads() {
-        clearFlag(UNSENT_PAYLOADS, HAS_PAYLOAD);
-    }
-
-    private void clearFlag(int selector, int flag) {
-        if (mayMatch(selector)) {
+        if (mayMatch(UNSENT_PAYLOADS)) {
             int[] values = calls.getValues();
             for (int index = 0; index < getSize(); index++) {
-                values[index] &= ~(((selector >>> values[index]) & 1) * flag);
+                values[index] &= ~(((UNSENT_PAYLOADS >>> values[index]) & 1) * HAS_PAYLOAD);
                 presentFlags |= 1 << values[index];
             }
         }
@@ -421,14 +411,10 @@ final class CallList {
         for (long key : keys) {
             int call = oldCalls[(int) key];
             boolean isFirstOfVertex = last < 0 || (values[last] ^ call) >>> FLAG_BITS != 0;
-            int inheritedFlags = isFirstOfVertex ? 0 : values[last] & (HAS_PAYLOAD | NEW_PAYLOAD);
+            int inheritedFlags = isFirstOfVertex ? 0 : values[last] & HAS_PAYLOAD;
             last += isFirstOfVertex ? 1 : 0;
             for (int word = 0; word < wordCount && hasFlag(call, HAS_PAYLOAD); word++) {
-                long value = oldWords[(int) key * wordCount + word];
-                if (hasFlag(inheritedFlags, HAS_PAYLOAD) && words[last * wordCount + word] != value) {
-                    inheritedFlags |= NEW_PAYLOAD;
-                }
-                words[last * wordCount + word] = value;
+                words[last * wordCount + word] = oldWords[(int) key * wordCount + word];
             }
             values[last] = call | inheritedFlags;
         }

@@ -126,7 +126,7 @@ public final class EdgeSender implements Sender {
     }
 
     @Override
-    public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
+    public void encodeBatch(int destinationIndex, int destinationShard, ByteWriter output, Workspace workspace) {
         if (recordCounts[destinationShard] > 0 && destinationShard != graph.getShardIndex()) {
             SectionKind.writeHeader(output, type, SectionKind.EDGES, recordCounts[destinationShard]);
             output.writeBytes(getRecords(destinationShard).copyBytes());

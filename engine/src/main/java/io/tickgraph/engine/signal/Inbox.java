@@ -96,7 +96,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             Arrays.fill(output, 0, count, 0);
             return;
         }
-        if (!(this instanceof PushInbox && counts.isDense())) {
+        if (!(this instanceof PushInbox)) {
             for (int row = 0; row < count; row++) {
                 output[row] = getSignalCount(vertices[row]);
             }

@@ -163,6 +163,10 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     void prefetchVertices(int[] vertices, int start, int end) {
         boolean isScattered = start < end && vertices[end - 1] - vertices[start] > 2 * (end - start);
+        // Of sparse lists, only the counts of the targets are read, and setReaders has just loaded those.
+        if (!type.combined() && !counts.isDense()) {
+            return;
+        }
         // If only waking vertices can read, and only their counts, the wake draws have just loaded those.
         if (isScattered && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
             Prefetcher.getCurrent().touchElements(counts.getAddress(0), 1, vertices, start, end);
@@ -179,7 +183,18 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
             // The lists are addressed by the counts, without a bounds check.
             throw new CorruptStateException(graph.getShardIndex(), "signals " + type.name());
         }
-        activeVertices.listMembers(workspace.sources);
+        IndexSet targets = counts.getTargets();
+        if (targets == null) {
+            activeVertices.listMembers(workspace.sources);
+        } else {
+            workspace.sources.resize(0);
+            for (int word = targets.findNextWord(0);
+                    word < targets.getWordCount();
+                    word = targets.findNextWord(word + 1)) {
+                workspace.sources.appendBits(
+                        word << IndexSet.WORD_SHIFT, targets.getWord(word) & activeVertices.getWord(word));
+            }
+        }
         int[] vertices = workspace.sources.getValues();
         for (int index = 0; index < workspace.sources.getSize(); index++) {
             lists.reserveSlot(vertices[index], countSignals(vertices[index]));

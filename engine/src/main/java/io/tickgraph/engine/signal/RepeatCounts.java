@@ -3,16 +3,17 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.Checksums;
-import io.tickgraph.graph.GraphShard;
 
 /** The number of repeating broadcasts toward each destination shard. */
 final class RepeatCounts implements CheckedState {
+    /** By destination index. A last element, which stays 0, keeps the array from being empty. */
     private final int[] counts;
+
     private final CheckedLong total;
     private long checksum;
 
-    RepeatCounts(GraphShard graph, CheckedParts parts) {
-        counts = new int[graph.getShardCount()];
+    RepeatCounts(int destinationCount, CheckedParts parts) {
+        counts = new int[destinationCount + 1];
         total = parts.addPart(new CheckedLong());
     }
 
@@ -20,18 +21,18 @@ final class RepeatCounts implements CheckedState {
         return total.get() > 0;
     }
 
-    boolean hasRepeats(int destinationShard) {
-        return counts[destinationShard] != 0;
+    boolean hasRepeats(int destinationIndex) {
+        return counts[destinationIndex] != 0;
     }
 
     /** Adds one of {@code changes} per destination shard. */
     void addCounts(int[] changes) {
         int change = 0;
-        for (int shard = 0; shard < counts.length; shard++) {
-            checksum += Checksums.weighInt(shard, counts[shard] + changes[shard])
-                    - Checksums.weighInt(shard, counts[shard]);
-            counts[shard] += changes[shard];
-            change += changes[shard];
+        for (int index = 0; index < counts.length - 1; index++) {
+            checksum += Checksums.weighInt(index, counts[index] + changes[index])
+                    - Checksums.weighInt(index, counts[index]);
+            counts[index] += changes[index];
+            change += changes[index];
         }
         total.add(change);
     }

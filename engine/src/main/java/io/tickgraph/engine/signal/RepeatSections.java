@@ -27,15 +27,17 @@ final class RepeatSections {
 
     private final SignalType type;
     private final PayloadFormat format;
+    private final ShardTopology topology;
     private final GraphShard graph;
 
     private final RepeatCounts repeatCounts;
     private final CheckedLong senderCount;
     private final CheckedLong signalCount;
 
-    // The encoded changes. The lists are empty if there are none, and otherwise have an element per destination shard.
+    // The encoded changes. The lists are empty if there are none, and otherwise have an element per destination index;
+    // the offsets have one more.
     private final CheckedRecords sections;
-    private final SourceList sectionEnds;
+    private final SourceList sectionOffsets;
     private final SourceList repeatCountChanges;
     private final CheckedLong senderCountChange;
     private final CheckedLong signalCountChange;
@@ -43,15 +45,16 @@ final class RepeatSections {
     /** The verified bytes of {@link #sections}, from {@link #commitChanges} to {@link #discardChanges}. */
     private byte[] committedBytes = NO_BYTES;
 
-    RepeatSections(SignalType type, GraphShard graph, CheckedParts parts) {
+    RepeatSections(SignalType type, ShardTopology topology, CheckedParts parts) {
         this.type = type;
-        this.graph = graph;
+        this.topology = topology;
+        graph = topology.getGraph();
         format = new PayloadFormat(type);
-        repeatCounts = parts.addPart(new RepeatCounts(graph, parts));
+        repeatCounts = parts.addPart(new RepeatCounts(topology.getDestinationShards().length, parts));
         senderCount = parts.addPart(new CheckedLong());
         signalCount = parts.addPart(new CheckedLong());
         sections = parts.addPart(new CheckedRecords(parts));
-        sectionEnds = parts.addPart(new SourceList(0));
+        sectionOffsets = parts.addPart(new SourceList(0));
         repeatCountChanges = parts.addPart(new SourceList(0));
         senderCountChange = parts.addPart(new CheckedLong());
         signalCountChange = parts.addPart(new CheckedLong());
@@ -73,13 +76,13 @@ final class RepeatSections {
     }
 
     boolean hasChanges() {
-        return sectionEnds.getSize() > 0;
+        return sectionOffsets.getSize() > 0;
     }
 
     void discardChanges() {
         committedBytes = NO_BYTES;
         sections.setRecords(NO_BYTES, 0);
-        sectionEnds.clear();
+        sectionOffsets.clear();
         repeatCountChanges.clear();
         senderCountChange.set(0);
         signalCountChange.set(0);
@@ -100,19 +103,22 @@ final class RepeatSections {
         loadEntries(calls, hasPayloads ? STOPS : CallList.TOGGLES, false, toggles, workspace);
         ByteWriter output = workspace.outbox;
         output.clear(Integer.MAX_VALUE);
-        int[] ends = sectionEnds.getSources().resize(graph.getShardCount());
-        int[] countChanges = repeatCountChanges.getSources().resize(graph.getShardCount());
-        for (int shard = 0; shard < graph.getShardCount(); shard++) {
+        int[] shards = topology.getDestinationShards();
+        int[] offsets = sectionOffsets.getSources().resize(shards.length + 1);
+        int[] countChanges = repeatCountChanges.getSources().resize(shards.length);
+        offsets[0] = 0;
+        for (int index = 0; index < shards.length; index++) {
+            int shard = shards[index];
             if (starts.writeSenders(type, SectionKind.START, graph, shard, output)) {
                 format.writePayloads(
                         calls.getWords(), starts.getKeys(), starts.getStart(shard), starts.getEnd(shard), output);
             }
             toggles.writeSenders(type, SectionKind.TOGGLE, graph, shard, output);
-            ends[shard] = output.getSizeBytes();
-            countChanges[shard] = starts.getWeightSum(shard) + toggles.getWeightSum(shard);
+            offsets[index + 1] = output.getSizeBytes();
+            countChanges[index] = starts.getWeightSum(shard) + toggles.getWeightSum(shard);
         }
         sections.setRecords(output.copyBytes(), 0);
-        sectionEnds.addToChecksum(0);
+        sectionOffsets.addToChecksum(0);
         repeatCountChanges.addToChecksum(0);
     }
 
@@ -122,22 +128,21 @@ final class RepeatSections {
             return;
         }
         committedBytes = sections.getVerifiedBytes();
-        sectionEnds.verifyChecksum();
+        sectionOffsets.verifyChecksum();
         repeatCountChanges.verifyChecksum();
         repeatCounts.addCounts(repeatCountChanges.getSources().getValues());
         senderCount.add(senderCountChange.get());
         signalCount.add(signalCountChange.get());
     }
 
-    /** Appends the sections for {@code destinationShard}, after {@link #commitChanges}. */
-    void writeSections(int destinationShard, ByteWriter output) {
-        if (!repeatCounts.hasRepeats(destinationShard)) {
+    /** Appends the sections for one destination, after {@link #commitChanges}. */
+    void writeSections(int destinationIndex, ByteWriter output) {
+        if (!repeatCounts.hasRepeats(destinationIndex)) {
             return;
         }
-        int[] ends = sectionEnds.getSources().getValues();
-        int start = hasChanges() && destinationShard > 0 ? ends[destinationShard - 1] : 0;
-        if (hasChanges() && start < ends[destinationShard]) {
-            output.writeBytes(committedBytes, start, ends[destinationShard]);
+        int[] offsets = sectionOffsets.getSources().getValues();
+        if (hasChanges() && offsets[destinationIndex] < offsets[destinationIndex + 1]) {
+            output.writeBytes(committedBytes, offsets[destinationIndex], offsets[destinationIndex + 1]);
         } else {
             SectionKind.writeHeader(output, type, SectionKind.computeCode(SectionKind.TOGGLE, SectionKind.GAPS), 0);
         }
@@ -149,7 +154,7 @@ final class RepeatSections {
         IndexList tags = workspace.senderWeights;
         senderCountChange.add(calls.selectTags(selector, workspace.sources, tags));
         entries.loadEntries(
-                graph,
+                topology,
                 workspace.sources,
                 tags.getValues(),
                 listsKeys,

@@ -38,8 +38,11 @@ sealed interface Sender permits BroadcastSender, EdgeSender {
     /** Returns whether the finished tick has sections for other shards. */
     boolean hasBatches();
 
-    /** Appends the sections for {@code destinationShard}. Called for all shards in ascending order after a tick. */
-    void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace);
+    /** Appends the sections for {@code destinationShard}. Called after a tick for each of {@link ShardTopology#getDestinationShards} in turn. */
+    void encodeBatch(int destinationIndex, int destinationShard, ByteWriter output, Workspace workspace);
+
+    /** Follows the last {@link #encodeBatch} of a tick. */
+    default void finishBatches() {}
 
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
     boolean needsNextTick();

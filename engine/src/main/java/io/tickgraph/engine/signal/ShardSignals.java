@@ -13,19 +13,19 @@ import io.tickgraph.engine.state.ShardState;
 import java.util.ArrayList;
 
 /**
- * All signals of one shard. A tick calls {@link #beginTick}, {@link #receiveSignals}, {@link #wakeRecipients}, then
+ * All signals of one shard. A tick calls {@link #beginTick}, {@link #receiveSignals}, {@link #wakeRecipients}, {@link #setReaders}, then
  * model code, then {@link #finishTick} and {@link #encodeOutbox}. Model code that reads no signals may run as soon as
  * {@link #beginTick} has returned: its broadcasts and wake flags are only listed until {@link #finishTick}.
  */
 public final class ShardSignals {
     private static final int RETAINED_OUTBOX_BYTES = 16 << 20;
 
-    private final int shardCount;
+    private final int[] destinationShards;
     private final OutEdgeList outEdges;
     private final SignalChannel[] channels;
 
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
-        shardCount = topology.getGraph().getShardCount();
+        destinationShards = topology.getDestinationShards();
         outEdges = new OutEdgeList(topology.getGraph());
         var incomingEdges = new IncomingEdges(topology, state, arena);
         channels = program.getPlans().stream()
@@ -128,15 +128,17 @@ public final class ShardSignals {
         return appliedCount;
     }
 
-    /**
-     * Adds the vertices that the signals wake to {@code activeVertices}, and makes the signals readable for all of them.
-     * It must already have the vertices that other causes wake.
-     */
+    /** Adds the vertices that the signals wake to {@code activeVertices}, which must already have those of timers and triggers. */
     public void wakeRecipients(int tick, IndexSet activeVertices) {
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             channel.getInbox().wakeRecipients(tick, activeVertices, workspace);
         }
+    }
+
+    /** Makes the signals readable for {@code activeVertices}. */
+    public void setReaders(IndexSet activeVertices) {
+        Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             channel.getInbox().setReaders(activeVertices, workspace);
         }
@@ -171,14 +173,19 @@ public final class ShardSignals {
                 senders.add(channel.getSender());
             }
         }
-        int[] offsets = new int[shardCount + 1];
-        for (int destinationShard = 0; !senders.isEmpty() && destinationShard < shardCount; destinationShard++) {
-            for (Sender sender : senders) {
-                sender.encodeBatch(destinationShard, output, workspace);
-            }
-            offsets[destinationShard + 1] = output.getSizeBytes();
+        if (senders.isEmpty()) {
+            return BatchSet.EMPTY;
         }
-        return new BatchSet(output.copyBytes(), offsets);
+        BatchSet.Builder builder = workspace.outboxBuilder;
+        builder.clear();
+        for (int index = 0; index < destinationShards.length; index++) {
+            for (Sender sender : senders) {
+                sender.encodeBatch(index, destinationShards[index], output, workspace);
+            }
+            builder.endBatch(destinationShards[index], output.getSizeBytes());
+        }
+        senders.forEach(Sender::finishBatches);
+        return builder.build(output.copyBytes());
     }
 
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
@@ -218,12 +225,9 @@ public final class ShardSignals {
     private void deliverBatches(BatchSet batches, Workspace workspace) {
         int[] offsets = batches.offsets();
         SignalChannel lastChannel = null;
-        for (int sourceShard = 0; sourceShard < shardCount; sourceShard++) {
-            int start = offsets[sourceShard];
-            if (start == offsets[sourceShard + 1]) {
-                continue;
-            }
-            var input = new ByteReader(batches.data(), start, offsets[sourceShard + 1]);
+        for (int index = 0; index < batches.getBatchCount(); index++) {
+            int sourceShard = batches.peers()[index];
+            var input = new ByteReader(batches.data(), offsets[index], offsets[index + 1]);
             do {
                 int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
                 SignalChannel channel = channels[header / SectionKind.CODE_COUNT];

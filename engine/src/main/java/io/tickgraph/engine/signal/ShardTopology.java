@@ -5,6 +5,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public final class ShardTopology {
     private final boolean directed;
     private final int[] firstSlots;
     private final int slotCount;
+    private final int[] destinationShards;
     private @Nullable FanInClasses fanInClasses;
     private long fanInChecksum;
 
@@ -30,6 +32,14 @@ public final class ShardTopology {
             firstSlots[shard + 1] = Math.addExact(firstSlots[shard], IndexSet.countWords(listSize) * Long.SIZE);
         }
         slotCount = firstSlots[graph.getShardCount()];
+        destinationShards = IntStream.range(0, graph.getShardCount())
+                .filter(shard -> firstSlots[shard] < firstSlots[shard + 1])
+                .toArray();
+    }
+
+    /** Returns the shards to which this one has an edge, ascending. A <b>destination index</b> refers to this array. */
+    public int[] getDestinationShards() {
+        return destinationShards;
     }
 
     public GraphShard getGraph() {

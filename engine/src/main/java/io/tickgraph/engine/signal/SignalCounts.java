@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.Checksums;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -10,6 +11,7 @@ import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.Prefetcher;
 import io.tickgraph.graph.RowBatch;
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
@@ -43,6 +45,8 @@ final class SignalCounts implements CheckedState {
     private static final long EVEN_BYTE_WEIGHTS = 0x0001_0005_0009_000DL;
     private static final long ODD_BYTE_WEIGHTS = 0x0003_0007_000B_000FL;
     private static final int HIGH_LANE_SHIFT = Long.SIZE - Character.SIZE;
+
+    private static final ThreadLocal<IndexList> TARGET_ROWS = ThreadLocal.withInitial(IndexList::new);
 
     private final int vertexCount;
 
@@ -120,8 +124,12 @@ final class SignalCounts implements CheckedState {
         return carry + Byte.toUnsignedInt(UnsafeApi.getByte(getAddress(vertex)));
     }
 
-    /** Stores {@link #getCount} of the first {@code count} of the ascending {@code vertices}. Requires {@link #isDense}. */
+    /** Stores {@link #getCount} of the first {@code count} of the ascending {@code vertices}. */
     void readCounts(int[] vertices, int count, long[] output) {
+        if (!isDense()) {
+            readSparseCounts(vertices, count, output);
+            return;
+        }
         long address = getAddress(0);
         for (int row = 0; row < count; row++) {
             output[row] = Byte.toUnsignedLong(UnsafeApi.getByte(address + vertices[row]));
@@ -134,6 +142,25 @@ final class SignalCounts implements CheckedState {
                     output[row] = getTargetCount(vertices[row]);
                 }
             }
+        }
+    }
+
+    private void readSparseCounts(int[] vertices, int count, long[] output) {
+        Arrays.fill(output, 0, count, 0);
+        if (count == 0
+                || targets.findNextWord(vertices[0] >>> IndexSet.WORD_SHIFT)
+                        > vertices[count - 1] >>> IndexSet.WORD_SHIFT) {
+            return;
+        }
+        // Listing the targets first avoids an unpredictable branch.
+        int[] rows = TARGET_ROWS.get().resize(count);
+        int targetCount = 0;
+        for (int row = 0; row < count; row++) {
+            NativeMemory.setElement(rows, targetCount, row);
+            targetCount += targets.getBit(vertices[row]);
+        }
+        for (int index = 0; index < targetCount; index++) {
+            output[rows[index]] = getTargetCount(vertices[rows[index]]);
         }
     }
 

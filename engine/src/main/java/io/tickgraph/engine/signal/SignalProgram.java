@@ -9,6 +9,7 @@ import io.tickgraph.engine.jit.VectorSupport;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the executors of a run share about the model's signal types. */
@@ -18,14 +19,12 @@ public final class SignalProgram {
      *
      * @param edgeLoop null if the delivered words are the payload
      * @param hasWideVectors see {@link VectorSupport#hasWideVectors}
-     * @param encodesNetEffects see {@link io.tickgraph.engine.NetEffects}
      */
     record Plan(
             SignalType type,
             DeliveryStrategy strategy,
             @Nullable EdgeLoop edgeLoop,
-            boolean hasWideVectors,
-            boolean encodesNetEffects) {}
+            boolean hasWideVectors) {}
 
     /** The edge function with which a type that declares none is pulled. */
     private record PayloadCopy(int wordCount) implements EdgeFunction {
@@ -40,17 +39,15 @@ public final class SignalProgram {
 
     private final List<Plan> plans;
 
-    public SignalProgram(List<SignalType> types, boolean specialized, boolean encodesNetEffects) {
-        plans = types.stream()
-                .map(type -> createPlan(type, specialized, encodesNetEffects))
-                .toList();
+    public SignalProgram(List<SignalType> types, boolean specialized) {
+        plans = types.stream().map(type -> createPlan(type, specialized)).toList();
     }
 
-    /** Returns the memory per vertex that the signals need besides their captured state. */
-    public double estimateVertexBytes(double meanDegree, double cutDegree, boolean directed) {
+    /** Returns the memory per vertex that the signals of the {@code counted} types need besides their captured state. */
+    public double estimateVertexBytes(
+            double meanDegree, double cutDegree, boolean directed, Predicate<SignalType> counted) {
         double sizeBytes = 0;
-        for (Plan plan : plans) {
-            SignalType type = plan.type();
+        for (SignalType type : plans.stream().map(Plan::type).filter(counted).toList()) {
             sizeBytes += 2
                     + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
                     + cutDegree * (type.payloadBytes() + (GroupTargets.supportsType(type) ? Long.BYTES : 0) + 0.5);
@@ -65,7 +62,7 @@ public final class SignalProgram {
         return plans;
     }
 
-    private static Plan createPlan(SignalType type, boolean specialized, boolean encodesNetEffects) {
+    private static Plan createPlan(SignalType type, boolean specialized) {
         DeliveryStrategy strategy = DeliveryStrategy.selectStrategy(type);
         EdgeFunction function = type.edgeFunction();
         if (function == null && strategy == DeliveryStrategy.PULL) {
@@ -78,6 +75,6 @@ public final class SignalProgram {
                     ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function)
                     : new EdgeLoopTemplate(function);
         }
-        return new Plan(type, strategy, loop, VectorSupport.hasWideVectors(), encodesNetEffects);
+        return new Plan(type, strategy, loop, VectorSupport.hasWideVectors());
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
@@ -40,6 +41,7 @@ final class Workspace {
     final GroupTargets.Buffers groupLookups = new GroupTargets.Buffers();
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
+    final BatchSet.Builder outboxBuilder = new BatchSet.Builder();
 
     private final List<TypeBuffers> typeBuffers = new ArrayList<>();
     private final NativeBuffer operands = new NativeBuffer(arena);

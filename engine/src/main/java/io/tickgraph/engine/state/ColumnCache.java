@@ -54,6 +54,7 @@ public final class ColumnCache {
     private final long[] vertexIds = new long[BATCH_SIZE];
     private final int[] changedVertices = new int[BATCH_SIZE];
     private int vertexCount;
+    private boolean isAscending;
 
     /** A bit for each slot that has had a miss in this batch. */
     private int usedSlots;
@@ -71,7 +72,27 @@ public final class ColumnCache {
         clearSlots();
         System.arraycopy(source, start, vertices, 0, count);
         vertexCount = count;
+        isAscending = true;
         graph.gatherVertexIds(vertices, count, words, VERTEX_IDS);
+    }
+
+    /** Like {@link #beginBatch}, for vertices that are only read, and may be in any order and repeat. */
+    public void beginUnorderedBatch(GraphShard graph, int[] source, int start, int count) {
+        beginBatch(graph, source, start, count);
+        isAscending = false;
+    }
+
+    /** Reads {@code column} at the first {@code count} of {@code rowVertices}, which are in the order of the batch. */
+    public void readValues(FieldColumn column, int[] rowVertices, long[] output, int count) {
+        if (isAscending) {
+            column.readValues(rowVertices, output, count);
+            return;
+        }
+        column.prepareScatteredReads(rowVertices, count);
+        long signBit = column.getSignBit();
+        for (int row = 0; row < count; row++) {
+            output[row] = (column.get(rowVertices[row]) ^ signBit) - signBit;
+        }
     }
 
     /** Copies the vertices of the batch and their ids, and returns their number. */
@@ -120,7 +141,8 @@ public final class ColumnCache {
         if (!claimSlot(key, position)) {
             return attribute.getLong(vertices[position]);
         }
-        attribute.gatherValues(vertices, vertexCount, words, getValueOffset(getSlot(key)));
+        attribute.gatherNearby(vertices, vertexCount, values);
+        System.arraycopy(values, 0, words, getValueOffset(getSlot(key)), vertexCount);
         return getCached(key, position);
     }
 
@@ -243,7 +265,7 @@ public final class ColumnCache {
         if (!claimSlot(key, position)) {
             return false;
         }
-        column.readValues(vertices, values, vertexCount);
+        readValues(column, vertices, values, vertexCount);
         System.arraycopy(values, 0, words, getValueOffset(getSlot(key)), vertexCount);
         return true;
     }

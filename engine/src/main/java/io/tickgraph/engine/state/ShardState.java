@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
     private static final int DIGEST_BATCH_SIZE = 2048;
 
+    /** The two ticks before the current one in {@link #verificationHistory}. */
+    private static final int RECENT_TICKS_MASK = 0b110;
+
     private final GraphShard graph;
     private final NativeArena arena;
     private final List<StateColumn> columns = new ArrayList<>();
@@ -38,6 +41,9 @@ public final class ShardState {
     private @Nullable PreservedPages preservedPages;
     private boolean isCaptureSnapshot;
     private boolean hasPreviousCheckpointExceededLimit;
+    /** A bit for each tick, the latest lowest, after which the state was verified. It affects no result, so it has no checksum. */
+    private int verificationHistory;
+
     private long tickStartWriteCount;
     private long previousTickWriteCount;
 
@@ -86,6 +92,19 @@ public final class ShardState {
     /** Throws {@link io.tickgraph.engine.CorruptStateException} if memory accessed since the last call is corrupt. */
     public void verifyState() {
         verifier.verifyParts();
+        verificationHistory |= 1;
+    }
+
+    /**
+     * Follows the update of some of the vertices {@code start..end-1}. If every tick is verified, as before a setup round, it scans
+     * their pages while those are in the cache.
+     */
+    public void finishBlock(int start, int end) {
+        if ((~verificationHistory & RECENT_TICKS_MASK) == 0) {
+            for (FieldColumn field : fields) {
+                field.scanAccessedPages(start, end);
+            }
+        }
     }
 
     public FieldColumn getField(int fieldIndex) {
@@ -100,19 +119,24 @@ public final class ShardState {
         return digest.get();
     }
 
-    /** Returns a hash of the columns outside the digest: derived timers and, if {@code includesPayloads}, payloads. */
-    public long hashAuxiliaryColumns(boolean includesPayloads) {
+    /** Accounts for changes of fields that bypass their columns. */
+    public void addToDigest(long change) {
+        digest.add(change);
+    }
+
+    /** Returns a hash of the columns outside the digest: derived timers and payloads. */
+    public long hashAuxiliaryColumns() {
         long hash = 0;
         for (int index = fields.length; index < columns.size(); index++) {
             StateColumn column = columns.get(index);
-            boolean isIncluded = column.isAllocated() && (includesPayloads || column instanceof FieldColumn);
-            hash = Checksums.extendHash(hash, isIncluded ? column.sumChecksums() : 0);
+            hash = Checksums.extendHash(hash, column.isAllocated() ? column.sumChecksums() : 0);
         }
         return hash;
     }
 
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
+        verificationHistory <<= 1;
         long writeCount = countWrites();
         previousTickWriteCount = writeCount - tickStartWriteCount;
         tickStartWriteCount = writeCount;

@@ -49,6 +49,17 @@ public class StateColumn extends CheckedArray {
         exchangeElements(vertices, oldBits, newBits, count);
     }
 
+    /** Replaces {@code count} elements from the start of a page, in a pass over the whole column. It updates neither the digest nor the index of a timer. */
+    public final void overwriteRange(int firstVertex, long[] bits, int count) {
+        ensureFits(findUsedBits(bits, count));
+        if (preservedPages != null && firstVertex == 0) {
+            preservedPages.preserveColumn(this);
+        }
+        if (isAllocated()) {
+            replaceRange(firstVertex, bits, count);
+        }
+    }
+
     /** Stores the elements at the smallest size that holds every value so far. A write may then change the address. */
     final void enableCompactStorage() {
         compact = true;

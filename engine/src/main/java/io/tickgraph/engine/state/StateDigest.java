@@ -1,13 +1,14 @@
 package io.tickgraph.engine.state;
 
 import io.tickgraph.api.Hashing;
+import io.tickgraph.engine.jit.VectorApi;
 import io.tickgraph.graph.GraphShard;
 
 /**
  * The terms of the state digest, which is their sum modulo 2^64. Each loop mixes at most once, because the JIT compiler
  * does not vectorize a larger body.
  */
-final class StateDigest {
+public final class StateDigest {
     private StateDigest() {}
 
     /** Returns the sum of the first {@code count} terms of one field. {@code salts} is scratch space. */
@@ -18,6 +19,15 @@ final class StateDigest {
 
     /** Returns the change of the digest by {@code count} writes to one field. {@code salts} is scratch space. */
     static long sumChanges(long[] vertexIds, int fieldIndex, long[] oldBits, long[] newBits, long[] salts, int count) {
+        int vectorCount = VectorApi.countVectorized(count);
+        if (vectorCount > 0) {
+            long sum =
+                    StateDigestSimd.sumChanges(vertexIds, computeSaltOffset(fieldIndex), oldBits, newBits, vectorCount);
+            for (int index = vectorCount; index < count; index++) {
+                sum += computeChange(vertexIds[index], fieldIndex, oldBits[index], newBits[index]);
+            }
+            return sum;
+        }
         computeSalts(vertexIds, fieldIndex, salts, count);
         return sumSaltedTerms(salts, newBits, count) - sumSaltedTerms(salts, oldBits, count);
     }
@@ -48,7 +58,7 @@ final class StateDigest {
         return sum;
     }
 
-    private static long computeSaltOffset(int fieldIndex) {
+    public static long computeSaltOffset(int fieldIndex) {
         return (fieldIndex + 1L) * Hashing.GAMMA;
     }
 }

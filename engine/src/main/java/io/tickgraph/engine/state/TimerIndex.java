@@ -5,6 +5,7 @@ import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.Checksums;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
+import java.util.List;
 import org.agrona.UnsafeApi;
 
 /**
@@ -71,6 +72,15 @@ public final class TimerIndex implements CheckedState {
                 block < blockBounds.length;
                 block = vertices.findNextWord(block + 1)) {
             addTimer(block << FAN_OUT_SHIFT, tick);
+        }
+    }
+
+    /** Forgets all bounds, after the column has been overwritten. */
+    public void resetBounds() {
+        for (int[] bounds : List.of(blockBounds, regionBounds)) {
+            for (int index = 0; index < bounds.length; index++) {
+                setBound(bounds, index, 0);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.jit.VectorApi;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.LaneBits;
 import io.tickgraph.engine.memory.NativeMemory;
@@ -23,6 +24,15 @@ final class TimerMatcher {
     long[] matchBlocks(StateColumn column, int firstBlock, int blockCount, int tick) {
         Objects.checkIndex(blockCount, dueWords.length + 1);
         int sizeShift = column.getSizeShift();
+        if (VectorApi.isEnabled()) {
+            long address = column.getAddress(firstBlock * Long.SIZE);
+            switch (sizeShift) {
+                case 0 -> TimerMatcherSimd.matchBytes(address, blockCount, tick, dueWords);
+                case 1 -> TimerMatcherSimd.matchShorts(address, blockCount, tick, dueWords);
+                default -> TimerMatcherSimd.matchInts(address, blockCount, tick, dueWords);
+            }
+            return dueWords;
+        }
         long laneOnes = LaneBits.getLowestBits(sizeShift);
         int laneBits = Byte.SIZE << sizeShift;
         findEqualLanes(

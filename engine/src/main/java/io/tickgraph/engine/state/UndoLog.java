@@ -2,8 +2,8 @@ package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.Checksums;
+import io.tickgraph.engine.memory.WordList;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +17,7 @@ public final class UndoLog implements CheckedState {
 
     private final GraphShard graph;
     private final List<FieldColumn> segmentColumns = new ArrayList<>();
-    private final LongArrayList words = new LongArrayList();
+    private final WordList words = new WordList();
     private int entryCount;
 
     /** The checksum of {@link #words} if none is corrupt. */
@@ -43,14 +43,14 @@ public final class UndoLog implements CheckedState {
         checksum = 0;
         entryCount = 0;
         segmentColumns.clear();
-        words.clear();
+        words.resize(0);
     }
 
     /** Restores the values and the digest. If the log is corrupt, it fails {@link #isIntact} instead. */
     public void rollBackTransaction() {
         open = false;
-        corrupt |= checksum != Checksums.weighWords(0, words.elements(), 0, words.size());
-        int end = words.size();
+        corrupt |= checksum != Checksums.weighWords(0, words.getWords(), 0, words.getSize());
+        int end = words.getSize();
         for (int segment = segmentColumns.size() - 1; !corrupt && segment >= 0; segment--) {
             end = rollBackSegment(segmentColumns.get(segment), end);
         }
@@ -65,8 +65,8 @@ public final class UndoLog implements CheckedState {
 
     @Override
     public void flipBit(long bitIndex) {
-        if (!words.isEmpty()) {
-            words.elements()[(int) (bitIndex / Long.SIZE % words.size())] ^= 1L << bitIndex;
+        if (words.getSize() > 0) {
+            words.getWords()[(int) (bitIndex / Long.SIZE % words.getSize())] ^= 1L << bitIndex;
         }
     }
 
@@ -94,11 +94,11 @@ public final class UndoLog implements CheckedState {
 
     /** Undoes the segment that ends before the index {@code end}, and returns its start. */
     private int rollBackSegment(FieldColumn column, int end) {
-        int count = (int) words.getLong(end - 1);
+        int count = (int) words.getWords()[end - 1];
         int firstEntry = end - 1 - count;
         for (int index = firstEntry; index < end - 1; index++) {
-            int vertex = (int) (words.getLong(index) >>> Integer.SIZE);
-            long oldBits = isWide(column) ? words.getLong(index - count) : words.getLong(index) & LOW_HALF;
+            int vertex = (int) (words.getWords()[index] >>> Integer.SIZE);
+            long oldBits = isWide(column) ? words.getWords()[index - count] : words.getWords()[index] & LOW_HALF;
             column.writeValue(vertex, graph.getVertexId(vertex), oldBits);
         }
         return isWide(column) ? firstEntry - count : firstEntry;
@@ -111,13 +111,14 @@ public final class UndoLog implements CheckedState {
     }
 
     private void appendWord(long word) {
-        checksum += Checksums.weighWord(words.size(), word);
-        words.add(word);
+        checksum += Checksums.weighWord(words.getSize(), word);
+        words.append(word);
     }
 
     private void appendWords(long[] values, int count) {
-        checksum += Checksums.weighWords(words.size(), values, 0, count);
-        words.addElements(words.size(), values, 0, count);
+        checksum += Checksums.weighWords(words.getSize(), values, 0, count);
+        int size = words.getSize();
+        System.arraycopy(values, 0, words.resize(size + count), size, count);
     }
 
     private static boolean isWide(FieldColumn column) {

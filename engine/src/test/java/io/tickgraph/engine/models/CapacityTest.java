@@ -101,7 +101,7 @@ class CapacityTest extends ModelTestBase {
                         new LocalRun(program, LocalRun.mapShardFiles(getGraphPath(0), graph.getManifest(), arena), 1)) {
             List<ShardExecutor> executors =
                     IntStream.range(0, 3).mapToObj(run::getExecutor).toList();
-            var inbox = new BatchSet(new byte[0], new int[4]);
+            var inbox = BatchSet.EMPTY;
             long[] committed =
                     executeTick(plan, executors, 0, executeSetup(plan, executors, plan.createInitialGlobals()));
             long[] expected = executeSetup(plan, executors, committed);
@@ -156,7 +156,7 @@ class CapacityTest extends ModelTestBase {
                         .map(Column::name)
                         .toList());
         DeclaredPlan plan = DeclaredPlan.createFor(model);
-        var deltas = new GroupDeltas(true);
+        var deltas = new GroupDeltas();
         for (int county = 0; county < 3000; county++) {
             deltas.addDelta(model.groupTriggers().getFirst(), 19L * county, GroupTrigger.Measure.POPULATION, 50_000);
             deltas.addDelta(
@@ -191,7 +191,7 @@ class CapacityTest extends ModelTestBase {
                 tick,
                 globals,
                 executors.stream()
-                        .map(executor -> executor.executeTick(tick, globals, BatchSet.createEmpty(3))
+                        .map(executor -> executor.executeTick(tick, globals, BatchSet.EMPTY)
                                 .contributions())
                         .toList());
     }

@@ -59,6 +59,16 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
+        compareWithNaiveImplementation(seed, "per_tick");
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void equalsNaiveImplementationOfEventMethod(long seed) throws IOException {
+        compareWithNaiveImplementation(seed, "event");
+    }
+
+    private void compareWithNaiveImplementation(long seed, String method) throws IOException {
         var random = new SplittableRandom(seed);
         var generator = new RandomScenario(
                 random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0, random.nextInt(3) == 0);
@@ -67,7 +77,7 @@ class EpidemicDifferentialTest extends ModelTestBase {
         Graph graph = createGraph(
                 LongStream.range(0, RandomScenario.PERSON_COUNT).toArray(), edges, directed, random.nextInt(1, 6));
         int[] stageTicks = {0, random.nextInt(1, 8), random.nextInt(8, 15), RandomScenario.LAST_TICK + 1};
-        String disease = generator.generateDisease();
+        String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'";
         List<Entry> entries = generateEntries(generator, disease, stageTicks);
         // In half of the lineages, each fork has another seed.
         IntToLongFunction seedByTick = tick -> seed

@@ -11,10 +11,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the epidemic model with exact results. docs/validation.md reports the printed values. */
+@ParameterizedClass
+@ValueSource(strings = {"per_tick", "event"})
 class EpidemicTheoryTest extends ModelTestBase {
     private static final int PERSON_COUNT = 100_000;
     private static final String SIR = """
@@ -24,6 +28,12 @@ class EpidemicTheoryTest extends ModelTestBase {
             transitions = [{ from = "I", to = "R", dwell = { distribution = "fixed", ticks = 1 } }]
             seeds = [{ state = "I", count = 30 }]
             """;
+
+    private final String methodOverride;
+
+    EpidemicTheoryTest(String method) {
+        methodOverride = "transmission_method='" + method + "'";
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -45,6 +55,7 @@ class EpidemicTheoryTest extends ModelTestBase {
                 graph,
                 160,
                 SIR,
+                methodOverride,
                 "transitions.0.dwell.ticks=3",
                 "transmissions.0.probability=" + (1 - StrictMath.cbrt(1 - transmissibility)));
         double size = (double) run.getFinalCount("R") / PERSON_COUNT;
@@ -72,6 +83,7 @@ class EpidemicTheoryTest extends ModelTestBase {
                 createGraph(5 * householdCount, edges),
                 5,
                 SIR,
+                methodOverride,
                 "seeds=[{state='I', fraction=1, where={age=" + firstMemberAges + "}}]");
         int[] caseCounts = new int[householdCount];
         Arrays.stream(run.listIdsInState("R")).forEach(id -> caseCounts[(int) (id / 5)]++);

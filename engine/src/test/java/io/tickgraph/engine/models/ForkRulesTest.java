@@ -162,6 +162,7 @@ class ForkRulesTest extends ModelTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             infectivity={distribution='gamma', mean=1, shape=0.05}; transmissions.0.probability=1; transitions.0.dwell.ticks=9 | ``
             infectivity=1e-12 | ``
+            susceptibility=1e-101; transmissions.0.probability=1; transitions.1.dwell.ticks=20 | ``
             weight_scale=1e-60; transmissions.0.probability=1; transitions.1.dwell.ticks=20 | ``
             WAITING; seeds.1={state='I', every=1, fraction=0.02} | interventions=[]
             WAITING; seeds.1={state='I', every=1, fraction=0.02} | interventions.0.start=20
@@ -183,7 +184,11 @@ class ForkRulesTest extends ModelTestBase {
     @CsvSource({
         "weight_scale=1e-60",
         "weight_scale=1e-200",
-        "'weight_scale=1e-30; interventions.0.type=closure; interventions.0.factor=1e-30'"
+        "'weight_scale=1e-30; interventions.0.type=closure; interventions.0.factor=1e-30'",
+        "susceptibility=1e-100",
+        "susceptibility=1e-300",
+        "'susceptibility=[1e-40, 1e-40]; weight_scale=1e-40'",
+        "'susceptibility=0.5; interventions=[{type=\"closure\", factor=1e-200, where={age={min=40}}}]'"
     })
     void certainInfectionIgnoresTinyMultipliers(String overrides) throws IOException {
         String certain = "transmissions.0.probability=1; transitions.0.dwell.ticks=9";

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.models;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -10,10 +11,13 @@ import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +63,51 @@ class InputTableTest extends ModelTestBase {
         assertEquals(
                 computeDigests(graph, convertToStored(createSeriesScenario("", SERIES))),
                 computeDigests(graph, convertToStored(scenario)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tick,factor,note~2,0.5,\"~3,1,\"~5,2,",
+                "tick,note,factor~2,\",0~3,\",0.5~5,,2",
+                "tick,factor,note~2,0.5,\"first~3,1,b~4,1,last\"~5,2,"
+            })
+    void skipsRowsBetweenStrayQuotesOnlyInStoredRun(String series) throws IOException {
+        Graph graph = createContactGraph();
+        Scenario scenario = createSeriesScenario("", series);
+        assertRefused(graph, scenario, "line 2: the quoted field spans lines that could be rows");
+        assertEquals(
+                computeDigests(graph, createSeriesScenario("", SERIES)),
+                computeDigests(graph, convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION)));
+    }
+
+    /** The serial number of 2021-03-03 is 44258. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "interventions = [{ type = 'closure', start = 44258 }]",
+                "interventions = [{ type = 'closure', end = 20210303 }]",
+                "interventions = [{ type = 'vaccination', efficacy = 1, doses_per_day = \"tick,count\\n44258,5\" }]",
+                "schedules = [{ season = { amplitude = 0.5, peak = 44258 } }]",
+                "schedules = [{ series = \"tick,factor\\n20210303,0\" }]"
+            })
+    void refusesDateNumberAsTickUnlessStored(String entry) throws IOException {
+        Graph graph = createContactGraph();
+        Scenario scenario = ModelRun.createScenario(9, MODEL + entry);
+        assertRefused(graph, scenario, "could be the date 2021-03-03");
+        assertEquals(
+                10,
+                computeDigests(graph, convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION))
+                        .size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 10", "9, 36500", "9, 99999", "9, 20219999", "9, 2000000000", "44258, 44258"})
+    void acceptsTickThatIsInTheRunOrNoNearbyDate(int finalTick, int endTick) throws IOException {
+        Scenario scenario = ModelRun.createScenario(
+                finalTick, MODEL + "interventions = [{ type = 'closure', end = " + endTick + " }]");
+        GraphManifest graph = createContactGraph().getManifest();
+        assertDoesNotThrow(() -> ModelLoader.loadModel(scenario, graph, new byte[0]));
     }
 
     @ParameterizedTest
@@ -152,6 +201,9 @@ class InputTableTest extends ModelTestBase {
                 "age,n,qx~0,1,0.1~4,2,0.36",
                 "age,n,qx~0,4,0.3439~4,,0.5904",
                 "age,qx,lx,mx~0,0.3439,1000,~4,1,656,0.2231435513",
+                "age,qx,mx~0,0.1,~1,0.1,~2,0.1,~3,0.1,~4+,1,0.2231435513",
+                "age,qx,ex~0,0.1,~1,0.1,~2,0.1,~3,0.1,~4,1,4.4814201177",
+                "age,n,qx,mx~0,1,0.1,~4+,1,1,0.2231435513",
                 "Table 1: both sexes~Age;nqx;ex~0-3;0,3439;6,2~4+;1;4,4814201177"
             })
     void convertsLifeTablesToAnnualProbabilities(String lifeTable) throws IOException {
@@ -169,6 +221,8 @@ class InputTableTest extends ModelTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ``           | age,n,qx~0,5,0.1~5,,1           | open interval
+            ``           | age,qx~0,0.1~1,0.1~2,1          | line 4: qx = 1 in the open interval
+            ``           | age,qx~0,0.1~85+,1              | line 3: qx = 1 in the open interval
             ``           | age,n,qx~0,812,0.1~5,790,0.2    | line 2: expected n = 5.0
             ``           | age,sex,qx~0,f,0.1              | the column 'sex' names an attribute
             by='sex',    | age,sex,qx~0,f,0.1              | no row for sex = 'm'
@@ -184,8 +238,32 @@ class InputTableTest extends ModelTestBase {
         assertRefused(createLifeTableScenario("", "age,qx" + rows), "Add a column 'n'");
     }
 
-    private void assertRefused(Scenario scenario, String expectedMessage) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"age,qx~0,0~2,1", "age,n,qx~0,1,0~1,1,0~2,1,1"})
+    void readsDeclaredMaximumAge(String lifeTable) throws IOException {
         Graph graph = createContactGraph();
+        Scenario stored = convertToVersion(
+                createLifeTableScenario("", "age,qx,mx~0,0,~1,0,~2+,1,0.1"), ScenarioHistory.FOURTH_VERSION);
+        assertEquals(computeDigests(graph, stored), computeDigests(graph, createLifeTableScenario("", lifeTable)));
+    }
+
+    @Test
+    void refusesForkThatInheritsMisreadOpenInterval() throws IOException {
+        Graph graph = createContactGraph();
+        String lifeTable = "age,qx,mx~0,0,~1,0,~2+,1,0.1";
+        Scenario stored = convertToVersion(createLifeTableScenario("", lifeTable), ScenarioHistory.FOURTH_VERSION);
+        Function<String, Executable> loadFork = forkTable -> () -> ModelLoader.loadModel(
+                createLifeTableScenario("", forkTable).asForkOf(stored, 5), graph.getManifest(), new byte[0]);
+        var error = assertThrows(InvalidInputException.class, loadFork.apply(lifeTable));
+        assertTrue(error.toString().contains("Repeat the parent"), error.toString());
+        assertDoesNotThrow(loadFork.apply("age,qx~0,0~2,0.1"));
+    }
+
+    private void assertRefused(Scenario scenario, String expectedMessage) throws IOException {
+        assertRefused(createContactGraph(), scenario, expectedMessage);
+    }
+
+    private static void assertRefused(Graph graph, Scenario scenario, String expectedMessage) {
         String message =
                 String.valueOf(assertThrows(RuntimeException.class, () -> ModelRun.runScenario(graph, scenario))
                         .getMessage());
@@ -217,8 +295,11 @@ class InputTableTest extends ModelTestBase {
 
     /** Returns {@code scenario} as release 0.2.0 stored it. */
     private static Scenario convertToStored(Scenario scenario) {
-        String json = scenario.toJson()
-                .replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + ScenarioHistory.SECOND_VERSION);
+        return convertToVersion(scenario, ScenarioHistory.SECOND_VERSION);
+    }
+
+    private static Scenario convertToVersion(Scenario scenario, int version) {
+        String json = scenario.toJson().replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + version);
         assertNotEquals(scenario.toJson(), json);
         return Scenario.parseJson(json);
     }

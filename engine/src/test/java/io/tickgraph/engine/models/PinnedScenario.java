@@ -1,7 +1,5 @@
 package io.tickgraph.engine.models;
 
-import static io.tickgraph.engine.testing.Captures.drainCapture;
-
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.jit.VectorSupport;
@@ -22,7 +20,6 @@ import java.util.List;
  * @param storedLineage the same scenarios in JSON, as release 0.2.0 stored them
  */
 record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<String> storedLineage) {
-    private static final int CAPTURE_INTERVAL_TICKS = 11;
     private static final int RESTORE_INTERVAL_TICKS = 7;
 
     List<Scenario> parseAsNewRuns() {
@@ -36,21 +33,26 @@ record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<Stri
 
     /** Executes {@code scenarios} on the sharded engine. {@code graphDirectory} must contain {@link #graph}. */
     RunHashes computeHashes(List<Scenario> scenarios, Path graphDirectory) throws IOException {
+        return computeHashes(scenarios, graphDirectory, StoredSnapshot.NONE);
+    }
+
+    /** The same, but continues from {@code snapshot} after its tick. */
+    RunHashes computeHashes(List<Scenario> scenarios, Path graphDirectory, StoredSnapshot snapshot) throws IOException {
         var hashes = new RunHashes();
         try (Graph opened = Graph.open(graphDirectory);
                 Arena arena = Arena.ofShared()) {
             List<ModelDefinition> models = OutputRecorder.loadModels(opened, scenarios);
-            ShardProgram program = createProgram(opened, models.getFirst(), hashes);
+            ShardProgram program = createProgram(opened, models.getFirst(), snapshot);
             try (var run =
                     new LocalRun(program, LocalRun.mapShardFiles(graphDirectory, opened.getManifest(), arena), 2)) {
                 for (int tick = 0; tick < models.size(); tick++) {
                     if (OutputRecorder.startsFork(models, tick)) {
-                        program = createProgram(opened, models.get(tick), hashes);
+                        program = createProgram(opened, models.get(tick), snapshot);
                         run.continueAsFork(program);
                     }
                     hashes.addTotals(models.get(tick), run.executeNextTick());
-                    if ((models.size() - 1 - tick) % CAPTURE_INTERVAL_TICKS == 0) {
-                        addCaptures(run, tick, hashes);
+                    for (int shard = 0; tick == snapshot.tick() && shard < graph.shardCount(); shard++) {
+                        run.reloadShard(shard, snapshot.replaceCaptures(program));
                     }
                     if ((id + tick) % RESTORE_INTERVAL_TICKS == 0) {
                         run.reloadShard(tick % graph.shardCount(), program);
@@ -61,16 +63,10 @@ record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<Stri
         return hashes;
     }
 
-    private void addCaptures(LocalRun run, int tick, RunHashes hashes) throws IOException {
-        for (int shard = 0; shard < graph.shardCount(); shard++) {
-            hashes.addCapture(tick, shard, drainCapture(run.getExecutor(shard).captureState(tick % 2 == 0)));
-        }
-    }
-
     /** Even ids use the loops for wide vectors, whatever the processor has. */
-    private ShardProgram createProgram(Graph opened, ModelDefinition model, RunHashes hashes) {
+    private ShardProgram createProgram(Graph opened, ModelDefinition model, StoredSnapshot snapshot) {
         ShardProgram program = VectorSupport.callWithWideVectors(
                 id % 2 == 0, () -> new ShardedEngine().createProgram(model, opened.getManifest()));
-        return ExecutorInterceptor.interceptProgram(program, hashes);
+        return ExecutorInterceptor.interceptProgram(program, snapshot);
     }
 }

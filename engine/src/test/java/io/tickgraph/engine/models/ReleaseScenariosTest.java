@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 
 /**
  * Compares the sharded engine and the {@code epidemic} model with release 0.2.0, on stored random scenarios with forks.
- * That release computed the hashes. Never regenerate them; delete a row only if its scenario uses a corrected rule.
+ * Some also continue from a stored snapshot. That release computed the hashes. Never regenerate them; delete a row only if its scenario uses a corrected rule.
  */
 final class ReleaseScenariosTest {
     private static final String RESOURCE_DIRECTORY = "/release-0.2.0/";
@@ -50,27 +50,42 @@ final class ReleaseScenariosTest {
             Map.of(204, "'repeat = true'", 1002, "cannot add the contact states");
 
     private static List<PinnedScenario> scenarios = List.of();
+    private static List<StoredSnapshot> snapshots = List.of();
 
     @BeforeAll
     static void readScenarios() throws IOException {
-        try (InputStream input = new GZIPInputStream(Objects.requireNonNull(
-                ReleaseScenariosTest.class.getResourceAsStream(RESOURCE_DIRECTORY + "scenarios.json.gz")))) {
-            scenarios = List.of(new ObjectMapper().readValue(input, PinnedScenario[].class));
+        scenarios = readResource("scenarios.json.gz", PinnedScenario[].class);
+        snapshots = readResource("snapshots.json.gz", StoredSnapshot[].class);
+    }
+
+    private static <T> List<T> readResource(String name, Class<T[]> type) throws IOException {
+        try (InputStream input = new GZIPInputStream(
+                Objects.requireNonNull(ReleaseScenariosTest.class.getResourceAsStream(RESOURCE_DIRECTORY + name)))) {
+            return List.of(new ObjectMapper().readValue(input, type));
         }
     }
 
-    /** A row has the id of a scenario, and then a hash for each {@link Kind}. */
+    /** A row has the id of a scenario, and then a hash for each {@link Kind}. The further ones are of that release's encodings. */
     @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "id={0}")
     @CsvFileSource(resources = RESOURCE_DIRECTORY + "hashes.csv", numLinesToSkip = 1)
     void reproducesRelease(ArgumentsAccessor row, @TempDir Path directory) throws IOException {
-        assertEquals(1 + Kind.values().length, row.size());
+
         PinnedScenario scenario = scenarios.stream()
                 .filter(candidate -> Objects.equals(candidate.id(), row.getInteger(0)))
                 .findFirst()
                 .orElseThrow();
         scenario.graph().writeGraph(directory);
         assertHashes(row, scenario, scenario.computeHashes(scenario.parseAsStoredRuns(), directory), Kind.values());
+        for (StoredSnapshot snapshot : snapshots) {
+            if (snapshot.id() == scenario.id()) {
+                assertHashes(
+                        row,
+                        scenario,
+                        scenario.computeHashes(scenario.parseAsStoredRuns(), directory, snapshot),
+                        Kind.values());
+            }
+        }
         // A new run may have further validations, which change its globals.
         String expectedRefusal = NEW_RUN_REFUSALS_BY_ID.get(scenario.id());
         if (expectedRefusal != null) {

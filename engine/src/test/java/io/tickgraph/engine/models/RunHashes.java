@@ -4,31 +4,22 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
-import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.OutputSink;
-import io.tickgraph.engine.testing.ExecutorInterceptor;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /** A hash of each kind of result of a run. Each is a sum, so it does not depend on the order of calls. Thread-safe. */
-final class RunHashes implements ExecutorInterceptor, OutputSink {
-    /** The first three are the results that users see. The others are what a stored run compares when it resumes. */
+final class RunHashes implements OutputSink {
+
     enum Kind {
         DIGESTS,
         /** The counters and the numbers of signals. */
         COUNTERS,
         /** The decoded output, independent of its encoding. */
-        TABLES,
-        BATCH_BYTES,
-        OUTPUT_BYTES,
-        CAPTURE_BYTES,
-        /** The other inputs of a log position: each shard's globals, contributions, digest and next wake tick. */
-        POSITIONS
+        TABLES
     }
 
     private final Map<Kind, Long> sums = new ConcurrentHashMap<>();
@@ -42,33 +33,6 @@ final class RunHashes implements ExecutorInterceptor, OutputSink {
         addValues(Kind.DIGESTS, tick, totals.digest());
         addValues(Kind.COUNTERS, tick, hashValues(totals.counters()), totals.signalsSent(), totals.signalsApplied());
         totals.outputs().forEach(output -> OutputDecoder.decodeOutput(model, tick, output, this));
-    }
-
-    void addCapture(int tick, int shard, byte[] capture) {
-        addValues(Kind.CAPTURE_BYTES, tick, shard, hashBytes(capture));
-    }
-
-    @Override
-    public TickResult executeTick(TickCall call) {
-        TickResult result = call.executeTick();
-        long location = hashValues(call.tick(), call.shard());
-        long[] offsets = IntStream.of(result.outbox().offsets()).asLongStream().toArray();
-        addValues(
-                Kind.BATCH_BYTES,
-                location,
-                hashValues(offsets),
-                hashBytes(result.outbox().data()));
-        addValues(Kind.OUTPUT_BYTES, location, hashBytes(result.output()));
-        addValues(
-                Kind.POSITIONS,
-                location,
-                hashValues(call.globals()),
-                hashValues(result.contributions()),
-                result.digest(),
-                result.nextWakeTick(),
-                result.signalsSent(),
-                result.signalsApplied());
-        return result;
     }
 
     @Override
@@ -100,11 +64,5 @@ final class RunHashes implements ExecutorInterceptor, OutputSink {
             hash = Hashing.mix64(hash + Hashing.GAMMA + value);
         }
         return hash;
-    }
-
-    private static long hashBytes(byte[] bytes) {
-        var checksum = new CRC32C();
-        checksum.update(bytes);
-        return hashValues(bytes.length, checksum.getValue());
     }
 }

@@ -52,7 +52,7 @@ class ScenarioTest {
         String json = Scenario.parseToml(EPIDEMIC).toJson();
         assertTrue(json.contains("\"ids\":[9223372036854775807]"), json);
         assertEquals(json, Scenario.parseJson(json).toJson());
-        assertRefused("reads only 1", () -> Scenario.parseJson(json.replace("_version\":4", "_version\":5")));
+        assertRefused("reads only 1", () -> Scenario.parseJson(json.replaceFirst("_version\":\\d+", "_version\":99")));
     }
 
     @Test

@@ -165,6 +165,13 @@ class SweepFileTest {
         assertTrue(message.contains(expectedMessage), message);
     }
 
+    @Test
+    void refusesSamplesBetweenStrayQuotes() throws IOException {
+        Files.writeString(directory.resolve("samples.csv"), "model.a,model.b\n1,x\n2,\"\n3,y\n4,\"\n");
+        String message = assertRefused("samples = 'samples.csv'");
+        assertTrue(message.contains("line 3: the quoted field spans lines that could be rows"), message);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -147,7 +147,8 @@ public class ValidJarTest {
                         8, terms.reduceValues(1, (sum, _) -> sum + 1), ForkJoinPool.getCommonPoolParallelism(), 7, 7)
                 .toString();
         Scenario submitted = readScenario(directory);
-        Scenario stored = Scenario.parseJson(submitted.toJson().replace("\"format_version\":4", "\"format_version\":3"))
+        Scenario stored = Scenario.parseJson(
+                        submitted.toJson().replaceFirst("\"format_version\":\\d+", "\"format_version\":3"))
                 .withModelJar(submitted.getModelJar());
         Scenario fork = submitted.asForkOf(stored, 0);
 

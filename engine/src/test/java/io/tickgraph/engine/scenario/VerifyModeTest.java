@@ -17,10 +17,13 @@ class VerifyModeTest {
 
     @Test
     void replaysJarUnlessItIsTrusted() {
-        assertTrue(Scenario.parseJson(JAR.toJson()).replaysAll());
-        assertTrue(JAR.withOverrides(List.of("verify=all")).replaysAll());
-        assertFalse(JAR.withOverrides(List.of("verify=sampled")).replaysAll());
-        assertFalse(BUILT_IN.replaysAll());
+        assertTrue(Scenario.parseJson(JAR.toJson()).getVerificationPolicy().checksDeterminism());
+        assertTrue(
+                JAR.withOverrides(List.of("verify=all")).getVerificationPolicy().checksDeterminism());
+        assertFalse(JAR.withOverrides(List.of("verify=sampled"))
+                .getVerificationPolicy()
+                .checksDeterminism());
+        assertFalse(BUILT_IN.getVerificationPolicy().checksDeterminism());
     }
 
     @Test
@@ -29,19 +32,23 @@ class VerifyModeTest {
         Scenario stored =
                 Scenario.parseJson(trusted.toJson().replaceFirst("\"format_version\":\\d+", "\"format_version\":2"));
 
-        assertFalse(stored.replaysAll());
-        assertTrue(stored.asNewRun().asForkOf(stored, 0).replaysAll());
+        assertFalse(stored.getVerificationPolicy().checksDeterminism());
+        assertTrue(stored.asNewRun().asForkOf(stored, 0).getVerificationPolicy().checksDeterminism());
         Scenario trustedFork = stored.asNewRun().withOverrides(List.of("verify=sampled"));
-        assertFalse(Scenario.parseJson(trustedFork.toJson()).asNewRun().replaysAll());
+        assertFalse(Scenario.parseJson(trustedFork.toJson())
+                .asNewRun()
+                .getVerificationPolicy()
+                .checksDeterminism());
     }
 
     @Test
     void prefersStandbysForBuiltInModelUnlessAnotherModeIsChosen() {
-        assertTrue(Scenario.parseJson(BUILT_IN.toJson()).prefersStandbys());
-        assertFalse(JAR.prefersStandbys());
+        assertTrue(Scenario.parseJson(BUILT_IN.toJson()).getVerificationPolicy().allowsDeferral());
+        assertFalse(JAR.getVerificationPolicy().allowsDeferral());
         for (String mode : List.of("sampled", "all")) {
             String json = BUILT_IN.withOverrides(List.of("verify=" + mode)).toJson();
-            assertFalse(Scenario.parseJson(json).asNewRun().prefersStandbys());
+            assertFalse(
+                    Scenario.parseJson(json).asNewRun().getVerificationPolicy().allowsDeferral());
         }
     }
 
@@ -50,10 +57,13 @@ class VerifyModeTest {
     void prefersStandbysOnlyInForksOfStoredRun(int formatVersion) {
         Scenario stored = parseAsStored(BUILT_IN, "sampled", formatVersion);
 
-        assertFalse(stored.prefersStandbys());
-        assertTrue(stored.asNewRun().asForkOf(stored, 0).prefersStandbys());
+        assertFalse(stored.getVerificationPolicy().allowsDeferral());
+        assertTrue(stored.asNewRun().asForkOf(stored, 0).getVerificationPolicy().allowsDeferral());
         assertEquals(stored.formatInputs(), BUILT_IN.formatInputs());
-        assertTrue(parseAsStored(BUILT_IN, "all", formatVersion).asNewRun().verifiesAll());
+        assertTrue(parseAsStored(BUILT_IN, "all", formatVersion)
+                .asNewRun()
+                .getVerificationPolicy()
+                .requiresTwoMachines());
     }
 
     @Test
@@ -61,16 +71,21 @@ class VerifyModeTest {
         assertTrue(Scenario.parseJson(BUILT_IN.toJson())
                 .asNewRun()
                 .withOverrides(List.of("model.jar_sha256='00'"))
-                .replaysAll());
+                .getVerificationPolicy()
+                .checksDeterminism());
         assertTrue(Scenario.parseJson(JAR.toJson())
                 .asNewRun()
                 .withOverrides(List.of("model={name='wcc'}"))
-                .prefersStandbys());
+                .getVerificationPolicy()
+                .allowsDeferral());
     }
 
     @Test
     void keepsTrustInJarOfThirdFormatVersion() {
-        assertFalse(parseAsStored(JAR, "sampled", 3).asNewRun().replaysAll());
+        assertFalse(parseAsStored(JAR, "sampled", 3)
+                .asNewRun()
+                .getVerificationPolicy()
+                .checksDeterminism());
     }
 
     private static Scenario parseAsStored(Scenario scenario, String mode, int formatVersion) {

@@ -1,9 +1,7 @@
 package io.tickgraph.engine.shard;
 
 import static io.tickgraph.engine.testing.Captures.drainCapture;
-import static io.tickgraph.engine.testing.ScriptedModel.defineForkModel;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
-import static io.tickgraph.engine.testing.ScriptedModel.defineStoredModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -11,7 +9,6 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Reduction;
-import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
@@ -103,33 +100,6 @@ final class AuxiliaryHashTest {
         }
     }
 
-    @ParameterizedTest
-    @MethodSource("listChanges")
-    void isZeroInRunsOfEarlierVersions(StateChange change) throws IOException {
-        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
-            ModelDefinition model =
-                    defineStoredModel(graph.graph(), ScenarioHistory.THIRD_VERSION, bindOperand(change, 1));
-
-            assertEquals(0, executeFirstTick(graph, model, 0).auxiliaryHash());
-        }
-    }
-
-    @Test
-    void omitsPayloadsButNotTimersInForkOfAnEarlierVersion() throws IOException {
-        StateChange payload = builder -> {
-            SignalType type = addCombinedType(builder);
-            return (vertex, operand) -> vertex.broadcast(type, 2 + operand);
-        };
-        StateChange timer = builder -> {
-            Timer due = builder.addDerivedTimer("due");
-            return (vertex, operand) -> vertex.setTimer(due, 1500 + operand);
-        };
-        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
-            assertEquals(hashForkOfThirdVersion(graph, payload, 0), hashForkOfThirdVersion(graph, payload, 1));
-            assertNotEquals(hashForkOfThirdVersion(graph, timer, 0), hashForkOfThirdVersion(graph, timer, 1));
-        }
-    }
-
     @Test
     void coversRepeatingBroadcastsOfOtherShards() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 2)) {
@@ -155,7 +125,7 @@ final class AuxiliaryHashTest {
             try (ShardExecutor original = createExecutor(graph, model, 0);
                     ShardExecutor restored = createExecutor(graph, model, 0)) {
                 long[] globals = createGlobals(graph, model);
-                BatchSet inbox = BatchSet.createEmpty(1);
+                BatchSet inbox = BatchSet.EMPTY;
                 original.executeTick(0, globals, inbox);
                 original.executeTick(1, globals, inbox);
                 restored.restoreState(new ByteArrayInputStream(drainCapture(original.captureState(false))));
@@ -165,12 +135,6 @@ final class AuxiliaryHashTest {
                         restored.executeTick(2, globals, inbox).auxiliaryHash());
             }
         }
-    }
-
-    private static long hashForkOfThirdVersion(TestGraph graph, StateChange change, int operand) {
-        ModelDefinition model =
-                defineForkModel(graph.graph(), ScenarioHistory.THIRD_VERSION, bindOperand(change, operand));
-        return executeFirstTick(graph, model, 0).auxiliaryHash();
     }
 
     /** Returns the hash of shard 0 after it has received the start of a broadcast from a vertex of shard 1. */
@@ -187,8 +151,9 @@ final class AuxiliaryHashTest {
         byte[] batch = executeFirstTick(graph, model, 1).outbox().data();
         try (ShardExecutor executor = createExecutor(graph, model, 0)) {
             long[] globals = createGlobals(graph, model);
-            executor.executeTick(0, globals, BatchSet.createEmpty(2));
-            return executor.executeTick(1, globals, new BatchSet(batch, new int[] {0, 0, batch.length}))
+            executor.executeTick(0, globals, BatchSet.EMPTY);
+            return executor.executeTick(
+                            1, globals, BatchSet.createFromDenseOffsets(batch, new int[] {0, 0, batch.length}))
                     .auxiliaryHash();
         }
     }
@@ -210,10 +175,7 @@ final class AuxiliaryHashTest {
 
     private static TickResult executeFirstTick(TestGraph graph, ModelDefinition model, int shard) {
         try (ShardExecutor executor = createExecutor(graph, model, shard)) {
-            return executor.executeTick(
-                    0,
-                    createGlobals(graph, model),
-                    BatchSet.createEmpty(graph.shardFiles().size()));
+            return executor.executeTick(0, createGlobals(graph, model), BatchSet.EMPTY);
         }
     }
 

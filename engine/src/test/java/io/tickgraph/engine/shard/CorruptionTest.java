@@ -47,7 +47,9 @@ final class CorruptionTest {
                 ReferenceEquivalenceTest.formatEpidemicTable(1),
                 TriggerWakesTest.formatRolloutTable(1000),
                 "name = 'signal-audit'\nhistory_words = 3",
-                "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false");
+                "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false",
+                KernelEquivalenceTest.SEIRS,
+                KernelEquivalenceTest.SEIRS.replace("weight_attribute = false", ""));
     }
 
     @ParameterizedTest(name = "{index}")
@@ -108,7 +110,7 @@ final class CorruptionTest {
         });
     }
 
-    private void assertFlipsDetectedOrHarmless(
+    void assertFlipsDetectedOrHarmless(
             int graphSeed, int vertexCount, Function<TestGraph, ModelDefinition> modelLoader, int trialCount)
             throws IOException {
         assertFlipsDetectedOrHarmless(graphSeed, vertexCount, modelLoader, trialCount, false);
@@ -148,6 +150,23 @@ final class CorruptionTest {
                     assertThrows(CorruptStateException.class, run::verifyState).toString();
             assertTrue(message.contains("shard=0") && message.contains("field 0 value"), message);
             assertThrows(CorruptStateException.class, run::executeNextTick);
+        }
+    }
+
+    /** After two verified ticks, an update scans its pages at once. */
+    @Test
+    void detectsFlippedValueIfEveryTickIsVerified() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 2000, 1);
+                LocalRun run = graph.startRun(defineReadAndReset(graph))) {
+            for (int tick = 0; tick < 4; tick++) {
+                run.executeNextTick();
+                run.verifyState();
+            }
+            run.getExecutor(0).flipStateBit(3);
+            assertEquals(8, run.executeNextTick().counters()[0]);
+            String message =
+                    assertThrows(CorruptStateException.class, run::verifyState).toString();
+            assertTrue(message.contains("field 0 value"), message);
         }
     }
 

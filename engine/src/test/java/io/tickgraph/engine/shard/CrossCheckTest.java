@@ -186,7 +186,7 @@ final class CrossCheckTest {
         });
     }
 
-    /** Expected to fail: see journal/bug-known-k4-static-state-agrees.md. */
+    /** Expected to fail: see journal/bugs/known-k4-static-state-agrees.md. */
     @Test
     void revealsStoredValueThatIsEqualForFirstAndLastVertex() {
         expectFailure(

@@ -42,6 +42,7 @@ final class DifferentialRun implements AutoCloseable {
     private ModelDefinition model;
     private ShardProgram perturbedProgram;
     private long previousSentCount;
+    private boolean isForkedWithoutReference;
 
     /** {@code referenceModel} must have the same results as {@code model}. */
     DifferentialRun(TestGraph graph, ModelDefinition model, ModelDefinition referenceModel, SplittableRandom random) {
@@ -66,6 +67,7 @@ final class DifferentialRun implements AutoCloseable {
         assertTickMatches("baseline", expected, expectedOutput, baselineTotals);
         assertTickMatches("perturbed", expected, expectedOutput, perturbedTotals);
         previousSentCount = expected.signalsSent();
+        isForkedWithoutReference = false;
         assertSameResults(baselineTotals.tick());
         baselineRecorder.resultsByShard().clear();
         perturbedRecorder.resultsByShard().clear();
@@ -85,10 +87,12 @@ final class DifferentialRun implements AutoCloseable {
         model = fork;
         reference.continueAsFork(fork);
         continueAsUnchangedFork();
+        isForkedWithoutReference = false;
     }
 
     /** Forks the sharded runs only, which must change no result. */
     void continueAsUnchangedFork() {
+        isForkedWithoutReference = true;
         baseline.continueAsFork(createProgram(baselineRecorder));
         perturbedProgram = createProgram(perturbedRecorder);
         perturbed.continueAsFork(perturbedProgram);
@@ -128,6 +132,9 @@ final class DifferentialRun implements AutoCloseable {
         assertEquals(previousSentCount, actual.signalsApplied(), "signalsApplied" + location);
         var actualOutput = new RecordedOutput();
         actual.outputs().forEach(output -> OutputDecoder.decodeOutput(model, actual.tick(), output, actualOutput));
+        if (isForkedWithoutReference) {
+            actualOutput.groups().clear(); // A fork registers its groups again, and result tables ignore that.
+        }
         assertEquals(expectedOutput, actualOutput, "output" + location);
     }
 
@@ -138,6 +145,7 @@ final class DifferentialRun implements AutoCloseable {
             TickResult expected =
                     Objects.requireNonNull(baselineRecorder.resultsByShard().get(shard));
             String location = " of shard=" + shard + " at tick=" + tick;
+            assertArrayEquals(expected.outbox().peers(), actual.outbox().peers(), "batch destinations" + location);
             assertArrayEquals(expected.outbox().offsets(), actual.outbox().offsets(), "batch offsets" + location);
             assertArrayEquals(expected.outbox().data(), actual.outbox().data(), "batch bytes" + location);
             assertArrayEquals(expected.output(), actual.output(), "output bytes" + location);

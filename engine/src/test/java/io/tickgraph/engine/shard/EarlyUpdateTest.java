@@ -55,6 +55,11 @@ final class EarlyUpdateTest {
                 };
             });
             try (LocalRun run = graph.startRun(model)) {
+                run.executeNextTick();
+                // A reloaded executor has no early updates. The output of tick 0 also registers the groups.
+                run.reloadShard(
+                        0,
+                        new ShardedEngine().createProgram(model, graph.graph().getManifest()));
                 byte[] expected = run.executeNextTick().outputs().getFirst();
                 assertArrayEquals(expected, run.executeNextTick().outputs().getFirst());
             }

@@ -201,7 +201,7 @@ final class ExecutorTest {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
             ShardProgram program = graph.createProgram(graph.loadModel(1, "name = 'signal-audit'"));
             long[] globals = program.getGlobalPlan().createInitialGlobals();
-            BatchSet inbox = BatchSet.createEmpty(1);
+            BatchSet inbox = BatchSet.EMPTY;
             ShardExecutor executor =
                     program.createExecutor(0, graph.shardFiles().getFirst());
             executor.executeTick(0, globals, inbox);

@@ -31,10 +31,12 @@ import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.output.OutputDecoder;
+import io.tickgraph.engine.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -140,6 +142,32 @@ final class ModelFunctionTest {
             assertTrue(message.contains("'ages'"), message);
             parent.checkForkOf(parent);
             fork.checkForkOf(defineModel(graph.graph(), configuration));
+        }
+    }
+
+    @Test
+    void registersNoGroupForAVertexWhoseGroupFunctionThrows() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                var column = GroupColumn.ofCategory("role", List.of("hub"), vertex -> vertex.getId() == 0 ? 0 : -1);
+                builder.addCounterTable(
+                        "roles",
+                        List.of(column),
+                        List.of(builder.addCounter("events")),
+                        CounterTable.Period.EVERY_TICK);
+                return _ -> {};
+            });
+            try (LocalRun run = graph.startRun(model);
+                    var reference = new ReferenceEngine(graph.graph(), model)) {
+                var output = new RecordedOutput();
+                OutputDecoder.decodeOutput(
+                        model, 0, run.executeNextTick().outputs().getFirst(), output);
+                assertEquals(Set.of("0roles[0]"), output.groups());
+                var referenceOutput = new RecordedOutput();
+                reference.executeTick();
+                reference.writeOutput(referenceOutput);
+                assertEquals(referenceOutput, output);
+            }
         }
     }
 

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The output of one tick, independent of how it is split over shards. */
-record RecordedOutput(Map<String, List<String>> rowsByVertex, Map<String, Long> deltasByCell) implements OutputSink {
+record RecordedOutput(Map<String, List<String>> rowsByVertex, Map<String, Long> deltasByCell, Set<String> groups)
+        implements OutputSink {
     RecordedOutput() {
-        this(new TreeMap<>(), new TreeMap<>());
+        this(new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
     }
 
     @Override
@@ -29,5 +32,10 @@ record RecordedOutput(Map<String, List<String>> rowsByVertex, Map<String, Long> 
             deltasByCell.merge(cell, deltas[index], Long::sum);
             deltasByCell.remove(cell, 0L);
         }
+    }
+
+    @Override
+    public void acceptGroup(int tick, CounterTable table, long[] groupValues) {
+        groups.add(tick + table.name() + Arrays.toString(groupValues));
     }
 }

@@ -49,7 +49,7 @@ final class ReferenceEquivalenceTest {
     }
 
     /** {@code -DseedCount=N} selects N seeds, and {@code -Dseed=S} the first or only one. */
-    private static IntStream selectSeeds(int defaultCount) {
+    static IntStream selectSeeds(int defaultCount) {
         int firstSeed = Integer.getInteger("seed", 0);
         int seedCount = Integer.getInteger("seedCount", System.getProperty("seed") == null ? defaultCount : 1);
         return IntStream.range(firstSeed, firstSeed + seedCount);

@@ -55,6 +55,16 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
         return createFromRows(parentDirectory, ids, rows, random.nextBoolean(), shardCount, shardOf);
     }
 
+    /** Creates an undirected graph with uniformly random edges, in two shards. */
+    static TestGraph createUniform(Path parentDirectory, int vertexCount, int meanDegree) throws IOException {
+        var random = new SplittableRandom(vertexCount);
+        List<Row> rows = IntStream.range(0, vertexCount * meanDegree / 2)
+                .mapToObj(_ -> new Row(random.nextInt(vertexCount), random.nextInt(vertexCount), 0, 1))
+                .toList();
+        return createFromRows(
+                parentDirectory, LongStream.range(0, vertexCount).toArray(), rows, false, 2, vertex -> vertex % 2);
+    }
+
     /** Creates an undirected star around vertex 0. */
     static TestGraph createStar(Path parentDirectory, int vertexCount, int shardCount) throws IOException {
         List<Row> rows = IntStream.range(1, vertexCount)

@@ -4,6 +4,8 @@ import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.TickResult;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -25,6 +27,10 @@ public interface ExecutorInterceptor {
         executor.prepareNextTick();
     }
 
+    default void restoreState(ShardExecutor executor, int shard, InputStream capture) throws IOException {
+        executor.restoreState(capture);
+    }
+
     static ShardProgram interceptProgram(ShardProgram program, ExecutorInterceptor interceptor) {
         return createProxy(ShardProgram.class, (_, method, arguments) -> {
             Object result = invokeMethod(program, method, arguments);
@@ -41,6 +47,10 @@ public interface ExecutorInterceptor {
                         executor, shard, (int) arguments[0], (long[]) arguments[1], (BatchSet) arguments[2]));
             case "prepareNextTick" -> {
                 interceptor.prepareNextTick(executor, shard);
+                yield null;
+            }
+            case "restoreState" -> {
+                interceptor.restoreState(executor, shard, (InputStream) arguments[0]);
                 yield null;
             }
             default -> invokeMethod(executor, method, arguments);

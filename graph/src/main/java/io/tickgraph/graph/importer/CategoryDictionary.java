@@ -30,6 +30,12 @@ final class CategoryDictionary {
             return code;
         }
         row.checkDecoded(attributeName, label);
+        // Binary integers would otherwise be trimmed to one label. Only NUL padding may remain of an empty label.
+        if (label.chars().anyMatch(character -> character != 0) && label.charAt(0) < ' ') {
+            throw row.createError(
+                    "%s %s starts with a control character, as binary data does. Export it as numbers or text. %s"
+                            .formatted(attributeName, Row.quoteText(label), omissionAdvice));
+        }
         if (label.length() > MAX_LABEL_LENGTH || codes.size() >= MAX_CATEGORY_COUNT) {
             throw row.createError("%s exceeds the limit of %s distinct labels of at most %s characters. %s"
                     .formatted(Row.quoteText(attributeName), MAX_CATEGORY_COUNT, MAX_LABEL_LENGTH, omissionAdvice));

@@ -123,6 +123,15 @@ enum ColumnRole {
         return column;
     }
 
+    static void checkPartColumns(boolean matchesFirstPart, Table part, Table firstPart) {
+        checkInput(
+                matchesFirstPart,
+                "%s has other columns than the first part, %s. %s",
+                part.getFile(),
+                firstPart.getFile(),
+                describeColumns(part));
+    }
+
     static String describeColumns(Table table) {
         return table.getColumnNames().isEmpty()
                 ? "The file has no header, and its column count is " + table.getColumnCount() + "."

@@ -77,6 +77,15 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 findIndex.applyAsInt(layer));
     }
 
+    /** Returns each of {@code parts} with the rule for comments that suits the positions of its id columns. */
+    static List<Table> applyCommentRules(List<Table> parts, List<EdgeColumns> columnsByPart) {
+        return IntStream.range(0, parts.size())
+                .mapToObj(part -> columnsByPart.get(part).source == 0 || columnsByPart.get(part).target == 0
+                        ? parts.get(part)
+                        : parts.get(part).withoutIdsInFirstColumn())
+                .toList();
+    }
+
     private static boolean hasRowNumbers(Table table, int column) {
         return table.getColumnName(column).equals(PANDAS_INDEX_NAME)
                 || (column == 0

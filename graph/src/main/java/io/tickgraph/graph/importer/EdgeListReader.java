@@ -5,7 +5,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.InputFiles;
 import io.tickgraph.graph.table.LayoutHints.Content;
-import io.tickgraph.graph.table.SkippedLines;
+import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
 import io.tickgraph.graph.table.TextLayout;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -49,13 +48,7 @@ final class EdgeListReader {
                 context.options().isDirected(directed || konectHeader == KonectHeader.ASYM),
                 columnsByPart.getFirst().weight() >= 0,
                 columnsByPart.getFirst().layer() >= 0);
-        List<Table> scannedTables = IntStream.range(0, tables.size())
-                .mapToObj(part -> columnsByPart.get(part).source() == 0
-                                || columnsByPart.get(part).target() == 0
-                        ? tables.get(part)
-                        : tables.get(part).withoutIdsInFirstColumn())
-                .toList();
-        TableScanner.scanRows(scannedTables, part -> {
+        TableScanner.scanRows(EdgeColumns.applyCommentRules(tables, columnsByPart), part -> {
             Table table = tables.get(part);
             EdgeColumns columns = columnsByPart.get(part);
             boolean isBipartite = konectHeader == KonectHeader.BIP;
@@ -64,16 +57,16 @@ final class EdgeListReader {
             IdColumn target =
                     IdColumn.of(table, columns.target(), "the target id").withPrefix(isBipartite ? "right:" : "");
             ColumnType weightType = columns.weight() < 0 ? ColumnType.OTHER : table.getValueType(columns.weight());
-            int typeColumn = context.options().directed == null ? findTypeColumn(table) : -1;
+            if (columns.layer() >= 0) {
+                table.checkLabelColumn(columns.layer());
+            }
+            int[] typeColumns = context.options().directed == null
+                    ? findTypeColumns(table.hasHeader() ? table : tables.getFirst())
+                    : new int[0];
             LongAdder rowCount = declaredCounts.getRowCount(table);
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> {
-                if (typeColumn >= 0 && row.getField(typeColumn).equalsIgnoreCase("directed")) {
-                    throw row.createFieldError(
-                            typeColumn,
-                            "the edge type",
-                            "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
-                }
+                checkNoDirectedType(row, typeColumns);
                 rowCount.increment();
                 collector.addEdge(
                         sink,
@@ -88,12 +81,22 @@ final class EdgeListReader {
         return collector;
     }
 
-    /** Returns the index of the column in which Gephi declares each edge's direction, or -1. */
-    private static int findTypeColumn(Table table) {
-        return table.getColumnNames().stream()
-                .map(name -> name.toLowerCase(Locale.ROOT))
-                .toList()
-                .indexOf("type");
+    /** Returns the indexes of the columns in which Gephi could declare each edge's direction. */
+    private static int[] findTypeColumns(Table table) {
+        return IntStream.range(0, table.getColumnCount())
+                .filter(column -> table.getColumnName(column).equalsIgnoreCase("type"))
+                .toArray();
+    }
+
+    private static void checkNoDirectedType(Row row, int[] typeColumns) {
+        for (int column : typeColumns) {
+            if (row.getField(column).equalsIgnoreCase("directed")) {
+                throw row.createFieldError(
+                        column,
+                        "the edge type",
+                        "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
+            }
+        }
     }
 
     private static void checkNotCalledDirected(Table table) {
@@ -120,30 +123,13 @@ final class EdgeListReader {
             Table table = new TableOpener(context)
                     .openEdgeTable(file, format, files.size() > 1 ? Content.EDGE_PART : Content.EDGES, isKnownHeader);
             parts.add(table);
-            checkSkippedLines(tables, table, options);
             if (table.getColumnCount() > 0) {
                 tables.add(table);
             } else {
                 context.notes().add(InputFiles.getFileName(file) + " is empty.");
             }
         }
-        return new TableOpener(context).reconcileComments(parts, options.skippedLineCount);
-    }
-
-    /** A header below the skipped lines shows that they are no data. */
-    private static void checkSkippedLines(List<Table> earlierParts, Table part, ImportOptions options)
-            throws IOException {
-        Optional<TextLayout> firstLayout = earlierParts.stream().findFirst().flatMap(Table::findLayout);
-        if (options.skippedLineCount > 0
-                && firstLayout.isPresent()
-                && part.findLayout().isPresent()
-                && !part.hasHeader()) {
-            SkippedLines.checkNoRowIsSkipped(
-                    options.toTextFile(earlierParts.getFirst().getFile()),
-                    firstLayout.get(),
-                    options.toTextFile(part.getFile()),
-                    options.skippedLineCount);
-        }
+        return new TableOpener(context).reconcileEdgeParts(parts, format);
     }
 
     /** A part without a header, as {@code split} produces, has the columns of the first part. */
@@ -154,15 +140,13 @@ final class EdgeListReader {
         List<EdgeColumns> columnsByPart = new ArrayList<>();
         for (Table table : tables) {
             boolean hasHeader = table.hasHeader();
-            checkInput(
+            ColumnRole.checkPartColumns(
                     table.getColumnCount() == firstTable.getColumnCount()
                             && (hasHeader
                                     ? haveMatchingNames(table, firstTable)
                                     : listPartitionNames(table).equals(listPartitionNames(firstTable))),
-                    "%s has other columns than the first part, %s. %s",
-                    table.getFile(),
-                    firstTable.getFile(),
-                    ColumnRole.describeColumns(table));
+                    table,
+                    firstTable);
             List<String> firstNames = normalizeNames(firstTable.getColumnNames());
             List<String> names = hasHeader ? normalizeNames(table.getColumnNames()) : firstNames;
             columnsByPart.add(names.equals(firstNames) ? first : first.reorderColumns(firstNames, names));
@@ -186,7 +170,7 @@ final class EdgeListReader {
     private static boolean haveMatchingNames(Table table, Table firstTable) {
         List<String> names = normalizeNames(table.getColumnNames());
         return names.equals(normalizeNames(firstTable.getColumnNames()))
-                || (sortNames(names).equals(sortNames(firstTable.getColumnNames()))
+                || (sortNames(table.getColumnNames()).equals(sortNames(firstTable.getColumnNames()))
                         && Set.copyOf(names).size() == names.size());
     }
 
@@ -194,7 +178,12 @@ final class EdgeListReader {
         return normalizeNames(names).stream().sorted().toList();
     }
 
+    /** Converts each name to lower case, unless only its letter case distinguishes it from another. */
     private static List<String> normalizeNames(List<String> names) {
-        return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+        return names.stream()
+                .map(name -> names.stream().anyMatch(other -> other.equalsIgnoreCase(name) && !other.equals(name))
+                        ? name
+                        : name.toLowerCase(Locale.ROOT))
+                .toList();
     }
 }

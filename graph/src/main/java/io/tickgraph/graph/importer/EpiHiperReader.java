@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** Reads an EpiHiper text network: a line of JSON, a header, and one directed contact per row. */
 final class EpiHiperReader {
@@ -41,21 +42,20 @@ final class EpiHiperReader {
     private final boolean usesDuration;
     private final double timeResolution;
 
-    private EpiHiperReader(Path file, ImportContext context, ConcurrentMap<List<String>, String> activityNames)
-            throws IOException {
+    private EpiHiperReader(
+            Table part, JsonNode metadata, ImportContext context, ConcurrentMap<List<String>, String> activityNames) {
         ImportOptions options = context.options();
-        metadata = readMetadata(options.toTextFile(file));
+        this.metadata = metadata;
         timeResolution = metadata.path("timeResolution").asDouble();
         if (!(timeResolution > 0)) {
-            throw Row.createError(file, 1, "the JSON line of an EpiHiper network needs a positive timeResolution.");
+            throw Row.createError(
+                    part.getFile(), 1, "the JSON line of an EpiHiper network needs a positive timeResolution.");
         }
         activities = new EpiHiperActivities(
                 metadata.path("activityEncoding").path("features"),
                 activityNames,
                 !ImportOptions.NO_COLUMN.equals(options.layerColumn));
-        table = new TableOpener(context)
-                .openEdgeTable(
-                        file, ImportFormat.EPIHIPER, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
+        table = part;
         idParser = context.idParser();
         sourceColumn = IdColumn.of(
                 table,
@@ -76,14 +76,19 @@ final class EpiHiperReader {
     }
 
     static EdgeCollector readEdges(List<Path> files, ImportContext context) throws IOException {
-        List<EpiHiperReader> parts = new ArrayList<>();
-        var activityNames = new ConcurrentHashMap<List<String>, String>();
+        List<JsonNode> metadataByPart = new ArrayList<>();
         for (Path file : files) {
-            parts.add(new EpiHiperReader(file, context, activityNames));
+            metadataByPart.add(readMetadata(context.options().toTextFile(file)));
         }
+        List<Table> tables = new TableOpener(context).openContactTables(files, ImportFormat.EPIHIPER);
+        var activityNames = new ConcurrentHashMap<List<String>, String>();
+        List<EpiHiperReader> parts = IntStream.range(0, files.size())
+                .mapToObj(
+                        part -> new EpiHiperReader(tables.get(part), metadataByPart.get(part), context, activityNames))
+                .toList();
         var collector = new EdgeCollector(context, context.options().isDirected(true), true, true);
         var inactiveCount = new LongAdder();
-        TableScanner.scanRows(parts.stream().map(part -> part.table).toList(), partIndex -> {
+        TableScanner.scanRows(tables, partIndex -> {
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> parts.get(partIndex).readRow(row, collector, sink, inactiveCount));
         });

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -80,10 +79,7 @@ final class GraphalyticsFiles {
 
     /** Adds the vertices of the vertex list, for an import whose people table is another file. */
     static void addVertices(List<Path> vertexFiles, ImportContext context) throws IOException {
-        var tables = new ArrayList<Table>();
-        for (Path file : vertexFiles) {
-            tables.add(new TableOpener(context).openPeopleTable(file));
-        }
+        List<Table> tables = new TableOpener(context).openPeopleTables(vertexFiles);
         var store = new RecordStore(context.spillDirectory(), 1);
         TableScanner.scanRows(tables, part -> {
             IdColumn ids = IdColumn.of(tables.get(part), 0, "the id");

@@ -75,6 +75,11 @@ public enum ImportFormat {
                     case "mtx" -> MATRIX_MARKET;
                     case "graph", "metis", "mgraph" -> METIS;
                     case "e" -> GRAPHALYTICS;
+                    // In these formats, a line with # is no comment, and not every row is an edge.
+                    case "lgl", "tgf" ->
+                        throw new InvalidInputException(file + " has the extension of the unsupported format "
+                                + getExtension(file).toUpperCase(Locale.ROOT)
+                                + ". Convert it to an edge list, or set --format csv if it is one.");
                     default -> firstLine.matches("# ?(un)?directed\\b.*") ? SNAP : CSV;
                 };
         checkInput(

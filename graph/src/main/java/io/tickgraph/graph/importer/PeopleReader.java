@@ -52,7 +52,8 @@ final class PeopleReader {
     PeopleReader(List<Path> files, ImportFormat format, ImportContext context) throws IOException {
         this.context = context;
         options = context.options();
-        tables = openTables(files, context);
+        tables = new ArrayList<>(new TableOpener(context).openPeopleTables(files));
+        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
         Table first = tables.getFirst();
         TableOpener.checkNoPandasHeader(first, "Give the file a header with column names.");
         columnNames = readColumnNames(
@@ -94,18 +95,6 @@ final class PeopleReader {
                     .add("Ignored columns of the people: " + ColumnRole.quoteNames(ignoredNames)
                             + ". To import one, list it in --attributes.");
         }
-    }
-
-    private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {
-        var opener = new TableOpener(context);
-        List<Table> parts = new ArrayList<>();
-        for (Path file : files) {
-            parts.add(opener.openPeopleTable(file));
-        }
-        List<Table> tables = new ArrayList<>(opener.reconcileComments(parts, 0));
-        tables.removeIf(table -> table.getColumnCount() == 0);
-        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
-        return tables;
     }
 
     private static int findIdColumn(Table table, ImportOptions options) {
@@ -186,12 +175,7 @@ final class PeopleReader {
     /** Returns the index in {@code table} of each column of the first part. */
     private int[] mapColumns(Table table) {
         List<String> names = readColumnNames(table, columnNames);
-        checkInput(
-                new HashSet<>(names).equals(new HashSet<>(columnNames)),
-                "%s has other columns than the first part, %s. %s",
-                table.getFile(),
-                tables.getFirst().getFile(),
-                ColumnRole.describeColumns(table));
+        ColumnRole.checkPartColumns(new HashSet<>(names).equals(new HashSet<>(columnNames)), table, tables.getFirst());
         return columnNames.stream().mapToInt(names::indexOf).toArray();
     }
 

@@ -9,9 +9,9 @@ import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +23,7 @@ final class SocioPatternsReader {
     /** The column names of a SocioPatterns metadata file, which has no header. */
     static final List<String> METADATA_COLUMNS = List.of("id", "class", "gender");
 
+    private static final Set<String> METADATA_GENDERS = Set.of("F", "M", "U", "Unknown");
     private static final int SECONDS_PER_ROW = 20;
 
     private record Pair(VertexId lowerId, VertexId higherId) {}
@@ -33,6 +34,7 @@ final class SocioPatternsReader {
     private final Map<Pair, Contact> contacts = new ConcurrentHashMap<>();
     private final Map<VertexId, Integer> classCodes = new ConcurrentHashMap<>();
     private final CategoryDictionary classes = new CategoryDictionary("class", "Remove the class columns.");
+    private volatile boolean hasTargetOtherThanGender;
 
     SocioPatternsReader(ImportContext context) {
         this.context = context;
@@ -44,21 +46,21 @@ final class SocioPatternsReader {
                 !options.isDirected(false),
                 "%s: SocioPatterns contacts are undirected. Omit --directed.",
                 files.getFirst());
-        List<Table> tables = new ArrayList<>();
-        for (Path file : files) {
-            Table table = new TableOpener(context)
-                    .openEdgeTable(
-                            file,
-                            ImportFormat.SOCIOPATTERNS,
-                            names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
-            checkInput(
-                    table.getStoredColumnCount() >= 3,
-                    "%s: expected the SocioPatterns columns \"time i j\". %s",
-                    file,
-                    ColumnRole.describeColumns(table));
-            tables.add(table);
-        }
-        TableScanner.scanRows(tables, part -> createHandler(tables.get(part)));
+        List<Table> parts = new TableOpener(context).openContactTables(files, ImportFormat.SOCIOPATTERNS);
+        List<EdgeColumns> columnsByPart = parts.stream()
+                .map(part -> resolveColumns(part, parts.getFirst()))
+                .toList();
+        TableScanner.scanRows(
+                EdgeColumns.applyCommentRules(parts, columnsByPart),
+                part -> createHandler(
+                        parts.get(part),
+                        columnsByPart.get(part).source(),
+                        columnsByPart.get(part).target()));
+        checkInput(
+                contacts.isEmpty() || hasTargetOtherThanGender || options.idType != null,
+                "%s: every id j is F, M, U or Unknown, as in the metadata file \"id class gender\". Import the contact file "
+                        + "and give this one with --people, or set --ids text if these are ids.",
+                files.getFirst());
         var collector = new EdgeCollector(context, false, true, false);
         RecordSink sink = collector.createSink();
         contacts.forEach((pair, contact) -> collector.addEdge(
@@ -98,13 +100,25 @@ final class SocioPatternsReader {
         return people;
     }
 
-    private TableScanner.RowHandler createHandler(Table table) {
+    /** A part without a header, as {@code split} produces, has the columns that the header of the first part names. */
+    private EdgeColumns resolveColumns(Table part, Table firstPart) {
+        checkInput(
+                part.getStoredColumnCount() >= 3,
+                "%s: expected the SocioPatterns columns \"time i j\". %s",
+                part.getFile(),
+                ColumnRole.describeColumns(part));
+        Table table = !part.hasHeader() && firstPart.hasHeader() ? firstPart : part;
+        ColumnRole.checkPartColumns(part.getColumnCount() == table.getColumnCount(), part, firstPart);
         int sourceColumn = findIdColumn(table, ColumnRole.SOURCE, context.options().sourceColumn, 1);
         int targetColumn = findIdColumn(table, ColumnRole.TARGET, context.options().targetColumn, 2);
         checkInput(
                 sourceColumn != targetColumn,
                 "%s: --source-column and --target-column must be different columns.",
                 table.getFile());
+        return new EdgeColumns(sourceColumn, targetColumn, -1, -1);
+    }
+
+    private TableScanner.RowHandler createHandler(Table table, int sourceColumn, int targetColumn) {
         boolean startsWithTime = sourceColumn == 1 && targetColumn == 2;
         boolean readsClasses = startsWithTime
                 && table.getStoredColumnCount() == 5
@@ -117,6 +131,9 @@ final class SocioPatternsReader {
             }
             VertexId sourceId = context.idParser().parseId(row, sourceIds);
             VertexId targetId = context.idParser().parseId(row, targetIds);
+            if (!hasTargetOtherThanGender && !METADATA_GENDERS.contains(row.getField(targetColumn))) {
+                hasTargetOtherThanGender = true;
+            }
             contacts.merge(
                     sourceId.number() <= targetId.number()
                             ? new Pair(sourceId, targetId)

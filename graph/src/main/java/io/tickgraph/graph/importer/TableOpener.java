@@ -9,11 +9,13 @@ import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.ParquetTable;
 import io.tickgraph.graph.table.PartitionedTable;
 import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.SkippedLines;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TextLayout;
 import io.tickgraph.graph.table.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -30,34 +32,75 @@ final class TableOpener {
         hasTextIds = context.idParser().getScheme().isText();
     }
 
-    /** {@code isKnownHeader} tests whether fields are the column names that {@code format} expects. */
-    Table openEdgeTable(Path file, ImportFormat format, Predicate<List<String>> isKnownHeader) throws IOException {
-        return openEdgeTable(file, format, Content.EDGES, isKnownHeader);
+    /** Returns a table for each part of a format whose header is recognized by its source column. */
+    List<Table> openContactTables(List<Path> files, ImportFormat format) throws IOException {
+        List<Table> parts = new ArrayList<>();
+        for (Path file : files) {
+            parts.add(openEdgeTable(
+                    file, format, Content.EDGES, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn)));
+        }
+        return reconcileEdgeParts(parts, format);
     }
 
+    /** Rejects {@code parts} if {@code --skip-lines} drops a row of one, and then calls {@link #reconcileComments}. */
+    List<Table> reconcileEdgeParts(List<Table> parts, ImportFormat format) throws IOException {
+        if (options.skippedLineCount > 0) {
+            SkippedLines.checkNoRowIsSkipped(parts, options::toTextFile, options.skippedLineCount);
+        }
+        return reconcileComments(parts, countSkippedLines(format));
+    }
+
+    /**
+     * Opens one part; pass all of them to {@link #reconcileEdgeParts}.
+     *
+     * @param isKnownHeader tests whether fields are the column names that {@code format} expects
+     */
     Table openEdgeTable(Path file, ImportFormat format, Content content, Predicate<List<String>> isKnownHeader)
             throws IOException {
         if (InputFiles.isParquet(file)) {
-            return openParquet(file);
+            return openParquet(file, options.edgePaths);
         }
-        int skippedLineCount =
-                format == ImportFormat.EPIHIPER ? Math.max(1, options.skippedLineCount) : options.skippedLineCount;
+        int skippedLineCount = countSkippedLines(format);
         Optional<Table> networkXTable = NetworkXTable.tryOpen(options.toTextFile(file), skippedLineCount);
         if (networkXTable.isPresent()) {
-            return PartitionedTable.addPartitionColumns(networkXTable.get());
+            return PartitionedTable.addPartitionColumns(networkXTable.get(), options.edgePaths);
         }
         TextTable table = openText(
                 file,
                 new LayoutHints(
-                        content, options.delimiter, skippedLineCount, options.hasHeader, isKnownHeader, hasTextIds));
+                        content,
+                        options.delimiter,
+                        skippedLineCount,
+                        options.hasHeader,
+                        isKnownHeader,
+                        hasTextIds,
+                        format == ImportFormat.SNAP));
         boolean mayMixWhitespace =
                 options.delimiter == null && (format != ImportFormat.CSV || table.getColumnCount() == 2);
-        return PartitionedTable.addPartitionColumns(mayMixWhitespace ? table.withMixedWhitespace() : table);
+        return PartitionedTable.addPartitionColumns(
+                mayMixWhitespace ? table.withMixedWhitespace() : table, options.edgePaths);
     }
 
-    Table openPeopleTable(Path file) throws IOException {
+    private int countSkippedLines(ImportFormat format) {
+        return format == ImportFormat.EPIHIPER ? Math.max(1, options.skippedLineCount) : options.skippedLineCount;
+    }
+
+    /** Returns a table for each of {@code files} that has a header or a row. */
+    List<Table> openPeopleTables(List<Path> files) throws IOException {
+        List<Table> parts = new ArrayList<>();
+        for (Path file : files) {
+            parts.add(openPeopleTable(file));
+        }
+        return reconcileComments(parts, 0).stream()
+                .filter(part -> part.getColumnCount() > 0)
+                .toList();
+    }
+
+    private Table openPeopleTable(Path file) throws IOException {
+        // Without --people, this is the vertex list beside a Graphalytics edge file.
+        List<Path> givenPaths = options.peoplePaths.isEmpty() ? options.edgePaths : options.peoplePaths;
         if (InputFiles.isParquet(file)) {
-            return openParquet(file);
+            return openParquet(file, givenPaths);
         }
         String firstLine = LineReader.readFirstLine(options.toTextFile(file));
         int jsonLineCount = firstLine.startsWith("{") ? 1 : 0;
@@ -72,8 +115,9 @@ final class TableOpener {
                 jsonLineCount,
                 hasExportedHeader ? Boolean.TRUE : null,
                 names -> ColumnRole.ID.occursIn(names, options.idColumn),
-                hasTextIds);
-        return PartitionedTable.addPartitionColumns(openText(file, hints));
+                hasTextIds,
+                false);
+        return PartitionedTable.addPartitionColumns(openText(file, hints), givenPaths);
     }
 
     /**
@@ -81,7 +125,7 @@ final class TableOpener {
      *
      * @param skippedLineCount the number of lines that are ignored at the start of each part
      */
-    List<Table> reconcileComments(List<Table> parts, int skippedLineCount) throws IOException {
+    private List<Table> reconcileComments(List<Table> parts, int skippedLineCount) throws IOException {
         Optional<TextLayout> firstLayout = parts.stream()
                 .filter(part -> part.getColumnCount() > 0)
                 .findFirst()
@@ -110,8 +154,8 @@ final class TableOpener {
         }
     }
 
-    private Table openParquet(Path file) {
-        return PartitionedTable.addPartitionColumns(new ParquetTable(file, options.encoding));
+    private Table openParquet(Path file, List<Path> givenPaths) {
+        return PartitionedTable.addPartitionColumns(new ParquetTable(file, options.encoding), givenPaths);
     }
 
     private TextTable openText(Path file, LayoutHints hints) throws IOException {

@@ -12,8 +12,8 @@ public enum ColumnType {
     DECIMAL,
     /** 32-bit floating-point numbers, which round integers above 2^24. */
     FLOAT32,
-    /** Durations as integers in a unit that the writer chose, such as nanoseconds. */
-    SUBSECOND_DURATION,
+    /** Durations or periods as integers in a unit that the writer chose, such as nanoseconds or months. */
+    ENCODED_TIME,
     /** Any other declared type, formatted independently of a locale. */
     OTHER;
 

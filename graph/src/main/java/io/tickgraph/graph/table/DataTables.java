@@ -2,6 +2,7 @@ package io.tickgraph.graph.table;
 
 import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ScenarioHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,14 +18,16 @@ public final class DataTables {
      * Parses {@code text}, whose header is the line that {@code isKnownHeader} accepts.
      *
      * @param headerDescription continues "expected a header with" in the error message
-     * @param readsCommentedRows whether a line with # or % is a row if the first column is not a known one, as in stored runs
+     * @param scenarioVersion see {@link ScenarioHistory}. A stored run's table is not refused for commented rows or stray quotes
      * @throws InvalidInputException with a message that names the line, but no file
      */
     public static DataTable parseTable(
-            String text, Predicate<List<String>> isKnownHeader, String headerDescription, boolean readsCommentedRows) {
+            String text, Predicate<List<String>> isKnownHeader, String headerDescription, int scenarioVersion) {
         try {
-            TextTable table = TextTable.openWithHeader(TextFile.ofText(text), isKnownHeader, headerDescription);
-            List<Row> rows = readRows(readsCommentedRows ? table : table.refuseCommentedRows());
+            TextFile file = TextFile.ofText(text, scenarioVersion <= ScenarioHistory.FOURTH_VERSION);
+            TextTable table = TextTable.openWithHeader(file, isKnownHeader, headerDescription);
+            List<Row> rows =
+                    readRows(scenarioVersion <= ScenarioHistory.THIRD_VERSION ? table : table.refuseCommentedRows());
             if (rows.isEmpty()) {
                 throw new InvalidInputException("expected at least one row below the header");
             }

@@ -16,7 +16,7 @@ public final class FormulaEscape {
         return FORMULA.matcher(text).find() ? "'" + text : text;
     }
 
-    static String unescapeText(String text) {
+    public static String unescapeText(String text) {
         return text.startsWith("'") && FORMULA.matcher(text).find() ? text.substring(1) : text;
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isKnownHeader tests whether fields are the column names that the caller expects
  * @param hasTextIds whether the ids are known to be text, which may start like a comment
+ * @param hasLeadingComments whether the format starts with comments, as SNAP and KONECT do
  */
 public record LayoutHints(
         Content content,
@@ -16,7 +17,8 @@ public record LayoutHints(
         long skippedLineCount,
         @Nullable Boolean hasHeader,
         Predicate<List<String>> isKnownHeader,
-        boolean hasTextIds) {
+        boolean hasTextIds,
+        boolean hasLeadingComments) {
 
     /** What a row describes, which determines its id count and the options that resolve an ambiguous layout. */
     public enum Content {

@@ -39,15 +39,19 @@ public final class NetworkXTable implements Table {
         columnNames.addAll(keys);
     }
 
-    /** Returns the table if the first line of data has this format. */
+    /** Returns the table if the first line of data has this format, or in a file of comments, the last of those. */
     public static Optional<Table> tryOpen(TextFile file, long skippedLineCount) throws IOException {
-        List<TextSample.Line> lines = TextSample.readSample(file, skippedLineCount, Delimiter.WHITESPACE)
-                .lines();
-        Matcher edge =
-                EDGE.matcher(lines.isEmpty() ? "" : lines.getFirst().text().strip());
-        return edge.matches() && splitIds(edge).length == 2
+        TextSample sample = TextSample.readSample(file, skippedLineCount, Delimiter.WHITESPACE);
+        List<TextSample.Line> lines =
+                sample.lines().isEmpty() ? sample.comments().reversed() : sample.lines();
+        return !lines.isEmpty() && isEdge(lines.getFirst().text())
                 ? Optional.of(new NetworkXTable(file, skippedLineCount))
                 : Optional.empty();
+    }
+
+    static boolean isEdge(String line) {
+        Matcher edge = EDGE.matcher(line.strip());
+        return edge.matches() && splitIds(edge).length == 2;
     }
 
     private static String[] splitIds(Matcher edge) {
@@ -85,6 +89,9 @@ public final class NetworkXTable implements Table {
                     || line.isEmpty()
                     || (!isEdge && chunk.isComment(index))) {
                 continue;
+            }
+            if (chunk.isComment(index)) {
+                throw chunk.createAmbiguousCommentError(index);
             }
             var ids = new Row(chunk.linePrefix(), chunk.getLineNumber(index), isEdge ? splitIds(edge) : new String[0]);
             if (ids.fields().length != 2) {

@@ -39,15 +39,24 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
 /**
- * The parts of a Parquet file that DuckDB ignores or misreads: page checksums, long decimals, and the metadata of pandas and
- * Arrow.
+ * The parts of a Parquet file that DuckDB ignores or misreads: page checksums, long decimals, column names, and the metadata
+ * of pandas, Arrow and Spark.
  *
+ * @param columnNames the names as stored; DuckDB renames a column whose name differs from another only in letter case
  * @param indexNames the stored columns that pandas shows as the index, before all others
- * @param subsecondDurationNames the columns of durations whose integers count another unit than seconds
+ * @param encodedTimeNames the columns of durations or periods whose integers count another unit than seconds
+ * @param int128Names the columns of 16 bytes without an annotation, as which Polars stores an Int128
  */
-record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, List<String> subsecondDurationNames) {
+record ParquetFooter(
+        List<String> columnNames,
+        List<RangeIndex> rangeIndexes,
+        List<String> indexNames,
+        List<String> encodedTimeNames,
+        List<String> int128Names) {
     private static final int MAX_DECIMAL_PRECISION = 38;
+    private static final int INT128_BYTES = 16;
     private static final int TRAILER_BYTES = 8;
+    private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
 
     /** A named index of pandas, which has the value {@code start + step * rowIndex} and no column in the file. */
     record RangeIndex(String name, long start, long stop, long step) {
@@ -77,20 +86,17 @@ record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, Lis
                     verifyPages(file, channel, chunk.getMeta_data());
                 }
             }
-            JsonNode indexColumns = JsonMapper.builder()
-                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                    .build()
-                    .readTree(findValue(metadata, "pandas").orElse("{}"))
-                    .path("index_columns");
+            JsonNode pandas = readJson(metadata, "pandas");
+            JsonNode indexColumns = pandas.path("index_columns");
             return new ParquetFooter(
+                    listColumnNames(metadata.getSchema()),
                     readRangeIndexes(indexColumns),
                     indexColumns
                             .valueStream()
                             .map(node -> node.asText().strip())
                             .toList(),
-                    findValue(metadata, "ARROW:schema")
-                            .map(ParquetFooter::listSubsecondDurations)
-                            .orElse(List.of()));
+                    listEncodedTimes(metadata, pandas),
+                    listInt128Names(metadata.getSchema()));
         } catch (IOException | IndexOutOfBoundsException exception) {
             throw new InvalidInputException(
                     file + " is not a readable Parquet file: " + exception.getMessage(), exception);
@@ -126,6 +132,55 @@ record ParquetFooter(List<RangeIndex> rangeIndexes, List<String> indexNames, Lis
                 .filter(entry -> entry.getKey().equals(key) && entry.isSetValue())
                 .map(KeyValue::getValue)
                 .findFirst();
+    }
+
+    private static JsonNode readJson(FileMetaData metadata, String key) throws IOException {
+        return JsonMapper.builder()
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .build()
+                .readTree(findValue(metadata, key).orElse("{}"));
+    }
+
+    /** Returns the names of the root's children. {@code schema} is a tree in depth-first order. */
+    private static List<String> listColumnNames(List<SchemaElement> schema) {
+        var names = new ArrayList<String>();
+        int pendingDescendantCount = 0;
+        for (SchemaElement element : schema.subList(1, schema.size())) {
+            if (pendingDescendantCount == 0) {
+                names.add(element.getName().strip());
+            } else {
+                pendingDescendantCount--;
+            }
+            pendingDescendantCount += element.getNum_children();
+        }
+        return names;
+    }
+
+    private static List<String> listInt128Names(List<SchemaElement> schema) {
+        return schema.stream()
+                .filter(column -> column.getType() == org.apache.parquet.format.Type.FIXED_LEN_BYTE_ARRAY
+                        && column.getType_length() == INT128_BYTES
+                        && !column.isSetLogicalType()
+                        && !column.isSetConverted_type())
+                .map(column -> column.getName().strip())
+                .toList();
+    }
+
+    /** Parquet has no type for durations, so each writer records the unit under its own key. */
+    private static List<String> listEncodedTimes(FileMetaData metadata, JsonNode pandas) throws IOException {
+        var names = new ArrayList<String>();
+        findValue(metadata, "ARROW:schema").ifPresent(schema -> names.addAll(listSubsecondDurations(schema)));
+        for (JsonNode column : pandas.path("columns")) {
+            if (column.path("numpy_type").asText().matches("timedelta64\\[(?!s]).*|period\\[.*")) {
+                names.add(column.path("field_name").asText().strip());
+            }
+        }
+        for (JsonNode field : readJson(metadata, SPARK_SCHEMA_KEY).path("fields")) {
+            if (field.path("type").asText().startsWith("interval")) {
+                names.add(field.path("name").asText().strip());
+            }
+        }
+        return names;
     }
 
     private static List<RangeIndex> readRangeIndexes(JsonNode indexColumns) {

@@ -1,5 +1,7 @@
 package io.tickgraph.graph.table;
 
+import static io.tickgraph.graph.InputChecks.checkInput;
+
 import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
@@ -33,10 +37,14 @@ public final class ParquetTable implements Table {
     /** Columns of bytes. Some writers store text without marking it as such. */
     private final BitSet binaryColumns = new BitSet();
 
+    private final List<String> int128Names;
     private final List<String> unstoredIndexNames = new ArrayList<>();
     private final BitSet indexColumns = new BitSet();
     private final Charset binaryEncoding;
     private final long rowCount;
+
+    /** Replaces the stored names in queries, since one could hide DuckDB's virtual column file_row_number. */
+    private final String columnAliases;
 
     public ParquetTable(Path file, Charset binaryEncoding) {
         this.binaryEncoding = binaryEncoding;
@@ -46,7 +54,6 @@ public final class ParquetTable implements Table {
                 ResultSet empty = describe.executeQuery()) {
             var metadata = empty.getMetaData();
             for (int position = 1; position <= metadata.getColumnCount(); position++) {
-                columnNames.add(metadata.getColumnName(position).strip());
                 String typeName = metadata.getColumnTypeName(position);
                 binaryColumns.set(position - 1, typeName.equals("BLOB"));
                 selectExpressions.add(formatExpression("#" + position, typeName));
@@ -61,10 +68,21 @@ public final class ParquetTable implements Table {
             throw createError(exception);
         }
         ParquetFooter footer = ParquetFooter.inspectFile(file);
+        columnNames.addAll(footer.columnNames());
+        int128Names = footer.int128Names();
+        checkInput(
+                columnNames.size() == columnTypes.size(),
+                "%s is not a readable Parquet file: its schema has %d names for %d columns.",
+                file,
+                columnNames.size(),
+                columnTypes.size());
+        columnAliases = IntStream.range(0, columnNames.size())
+                .mapToObj(column -> "column_" + column)
+                .collect(Collectors.joining(", ", "(", ")"));
         for (int column = 0; column < columnNames.size(); column++) {
             indexColumns.set(column, footer.indexNames().contains(columnNames.get(column)));
-            if (footer.subsecondDurationNames().contains(columnNames.get(column))) {
-                columnTypes.set(column, ColumnType.SUBSECOND_DURATION);
+            if (footer.encodedTimeNames().contains(columnNames.get(column))) {
+                columnTypes.set(column, ColumnType.ENCODED_TIME);
             }
         }
         for (ParquetFooter.RangeIndex index : footer.rangeIndexes()) {
@@ -105,6 +123,15 @@ public final class ParquetTable implements Table {
     @Override
     public ColumnType getColumnType(int column) {
         return columnTypes.get(column);
+    }
+
+    @Override
+    public void checkLabelColumn(int column) {
+        if (binaryColumns.get(column) && int128Names.contains(columnNames.get(column))) {
+            throw new InvalidInputException(file + ": the column " + Row.quoteText(columnNames.get(column))
+                    + " has 16 bytes per value and no type, so it could hold text or an Int128 of Polars."
+                    + " Export it as Int64 or as a string.");
+        }
     }
 
     @Override
@@ -200,8 +227,9 @@ public final class ParquetTable implements Table {
     }
 
     private void queryBatch(DuckDBConnection database, long firstRowIndex, RowHandler handler) {
-        String query = "SELECT " + String.join(", ", selectExpressions) + " FROM %s WHERE file_row_number >= "
-                + firstRowIndex + " AND file_row_number < " + (firstRowIndex + BATCH_ROW_COUNT);
+        String query = "SELECT " + String.join(", ", selectExpressions) + " FROM %s AS stored" + columnAliases
+                + " WHERE file_row_number >= " + firstRowIndex + " AND file_row_number < "
+                + (firstRowIndex + BATCH_ROW_COUNT);
         long rowNumber = firstRowIndex;
         try (Connection connection = database.duplicate();
                 PreparedStatement statement = prepareQuery(connection, query);
@@ -213,9 +241,8 @@ public final class ParquetTable implements Table {
             throw createError(exception);
         }
         if (rowNumber != Math.min(rowCount, firstRowIndex + BATCH_ROW_COUNT)) {
-            throw new InvalidInputException(
-                    file + ", row " + rowNumber + ": the rows do not match the file's row count " + rowCount
-                            + ". The file is corrupt, or has a column with the reserved name file_row_number.");
+            throw new InvalidInputException(file + ", row " + rowNumber
+                    + ": the rows do not match the file's row count " + rowCount + ". The file is corrupt.");
         }
     }
 

@@ -21,29 +21,37 @@ public final class PartitionedTable implements Table {
 
     private final Table part;
     private final List<String> columnNames;
+    private final Map<String, String> partitions;
     private final String[] partitionValues;
 
     private PartitionedTable(Table part, Map<String, String> partitions) {
         this.part = part;
+        this.partitions = partitions;
         columnNames = new ArrayList<>(
                 part.hasHeader() ? part.getColumnNames() : Collections.nCopies(part.getColumnCount(), ""));
         columnNames.addAll(partitions.keySet());
         partitionValues = partitions.values().toArray(new String[0]);
     }
 
-    /** Returns {@code part} with the partition columns that the file itself lacks. */
-    public static Table addPartitionColumns(Table part) {
+    /**
+     * Returns {@code part} with the partition columns that the file itself lacks. Letter case distinguishes the names, except
+     * for a directory above all of {@code givenPaths}.
+     */
+    public static Table addPartitionColumns(Table part, List<Path> givenPaths) {
         Map<String, String> partitions = parsePartitions(part.getFile());
-        partitions.keySet().removeIf(name -> part.getColumnNames().stream().anyMatch(name::equalsIgnoreCase));
+        partitions
+                .keySet()
+                .removeIf(name -> part.getColumnNames().stream()
+                        .anyMatch(isEnclosingDirectory(name, givenPaths) ? name::equalsIgnoreCase : name::equals));
         return partitions.isEmpty() || part.getColumnCount() == 0 ? part : new PartitionedTable(part, partitions);
     }
 
     /** Returns whether {@code column} comes from a directory, such as {@code run=3}, above all of {@code givenPaths}. */
     public static boolean isEnclosingColumn(Table table, int column, List<Path> givenPaths) {
-        if (column < table.getStoredColumnCount()) {
-            return false;
-        }
-        String name = table.getColumnName(column);
+        return column >= table.getStoredColumnCount() && isEnclosingDirectory(table.getColumnName(column), givenPaths);
+    }
+
+    private static boolean isEnclosingDirectory(String name, List<Path> givenPaths) {
         String value = parsePartitions(givenPaths.getFirst()).get(name);
         return value != null
                 && givenPaths.stream()
@@ -105,6 +113,13 @@ public final class PartitionedTable implements Table {
     }
 
     @Override
+    public void checkLabelColumn(int column) {
+        if (column < part.getColumnCount()) {
+            part.checkLabelColumn(column);
+        }
+    }
+
+    @Override
     public boolean isIndexColumn(int column) {
         return part.isIndexColumn(column);
     }
@@ -116,12 +131,12 @@ public final class PartitionedTable implements Table {
 
     @Override
     public Table withoutIdsInFirstColumn() {
-        return addPartitionColumns(part.withoutIdsInFirstColumn());
+        return new PartitionedTable(part.withoutIdsInFirstColumn(), partitions);
     }
 
     @Override
     public Table withUncommentedRowsInOtherPart() {
-        return addPartitionColumns(part.withUncommentedRowsInOtherPart());
+        return new PartitionedTable(part.withUncommentedRowsInOtherPart(), partitions);
     }
 
     @Override

@@ -38,13 +38,17 @@ public interface Table {
 
     /** Returns the type of a column that becomes a weight or an attribute. Rejects one whose numbers lack a known unit. */
     default ColumnType getValueType(int column) {
-        if (getColumnType(column) == ColumnType.SUBSECOND_DURATION) {
-            throw new InvalidInputException(
-                    getFile() + ": the column " + Row.quoteText(getColumnName(column))
-                            + " holds durations in fractions of a second. Export it as numbers, for example with dt.total_seconds().");
+        if (getColumnType(column) == ColumnType.ENCODED_TIME) {
+            throw new InvalidInputException(getFile() + ": the column " + Row.quoteText(getColumnName(column))
+                    + " holds durations or periods in another unit than seconds."
+                    + " Export it as numbers, for example with dt.total_seconds() in pandas.");
         }
+        checkLabelColumn(column);
         return getColumnType(column);
     }
+
+    /** Rejects a column whose bytes could be numbers as well as text. */
+    default void checkLabelColumn(int column) {}
 
     /** Returns whether {@code column} is an index of pandas, which it shows first but stores last. */
     default boolean isIndexColumn(int column) {

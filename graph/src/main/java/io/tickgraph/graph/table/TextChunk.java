@@ -1,6 +1,7 @@
 package io.tickgraph.graph.table;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import io.tickgraph.api.InvalidInputException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
@@ -40,6 +41,12 @@ record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long 
         int start = boundaries.getInt(3 * recordIndex);
         return startsComment(bytes, start, boundaries.getInt(3 * recordIndex + 1))
                 && !SPREADSHEET_ERROR.matcher(getText(recordIndex)).lookingAt();
+    }
+
+    InvalidInputException createAmbiguousCommentError(int recordIndex) {
+        return new Row(linePrefix, getLineNumber(recordIndex), new String[0])
+                .createError(Row.quoteText(getText(recordIndex))
+                        + " could be a comment or data. Remove it, or quote its first field.");
     }
 
     /** Returns whether the record in {@code start..end} begins with {@code #} or {@code %}. */

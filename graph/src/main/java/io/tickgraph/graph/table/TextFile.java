@@ -30,9 +30,8 @@ public record TextFile(
         this(path, encoding, hasEscapedFormulas, hasMultilineFields, null);
     }
 
-    /** Stored runs parse their tables again, so no quoted field of such a table is refused. */
-    static TextFile ofText(String text) {
-        return new TextFile(Path.of(""), StandardCharsets.UTF_8, false, true, text);
+    static TextFile ofText(String text, boolean hasMultilineFields) {
+        return new TextFile(Path.of(""), StandardCharsets.UTF_8, false, hasMultilineFields, text);
     }
 
     /** Returns the content as UTF-8. A byte sequence that is invalid in {@code encoding} decodes as U+FFFD. */

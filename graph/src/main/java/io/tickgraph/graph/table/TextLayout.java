@@ -24,6 +24,7 @@ public record TextLayout(
         int titleLineCount,
         List<Row> sampleRows) {
     private static final Pattern QUOTED_ROW_NUMBER = Pattern.compile("\"\\d+\"");
+    private static final Pattern LGL_VERTEX = Pattern.compile("#\\s*\\d+");
 
     static TextLayout detectLayout(TextFile file, LayoutHints hints) throws IOException {
         TextSample lines = TextSample.readSample(file, hints.skippedLineCount(), Delimiter.WHITESPACE);
@@ -81,8 +82,12 @@ public record TextLayout(
         if (commentHeader.isEmpty() && declaredDelimiter == null) {
             DelimiterDetector.checkUnambiguous(sample, delimiter, hints);
         }
+        boolean acceptsSkipLines = hints.content() != LayoutHints.Content.PEOPLE && commentHeader.isEmpty();
+        if (acceptsSkipLines) {
+            layout.checkNotLgl(sample);
+        }
         if (hints.hasTextIds()) {
-            layout.checkLeadingComments(sample, List.of());
+            layout.checkLeadingComments(sample, List.of(), hints.hasLeadingComments(), acceptsSkipLines);
         }
         return layout;
     }
@@ -134,15 +139,40 @@ public record TextLayout(
 
     /** Rejects {@code part}, which has only comments, if one could be a row with text ids of this layout. */
     public void checkCommentsOfPart(TextFile part, long skippedLineCount) throws IOException {
-        checkLeadingComments(TextSample.readSample(part, skippedLineCount, Delimiter.WHITESPACE), comments);
+        checkLeadingComments(
+                TextSample.readSample(part, skippedLineCount, Delimiter.WHITESPACE), comments, false, false);
+    }
+
+    /** In the LGL format, a line "# VERTEX" precedes rows "NEIGHBOR WEIGHT", which look like edges. */
+    private void checkNotLgl(TextSample sample) {
+        if (columnCount != 2
+                || (delimiter != Delimiter.WHITESPACE && delimiter != Delimiter.TAB)
+                || sample.comments().isEmpty()) {
+            return;
+        }
+        TextSample.Line line = sample.comments().getLast();
+        if (LGL_VERTEX.matcher(line.text().strip()).matches()) {
+            throw Row.createError(
+                    sample.file(),
+                    line.number(),
+                    Row.quoteText(line.text())
+                            + " could be a comment or a vertex of an LGL file. If it is a comment, set --skip-lines "
+                            + line.number() + ". Convert an LGL file to an edge list, such as igraph's NCOL format.");
+        }
     }
 
     private static String stripCommentSign(TextSample.Line line) {
         return line.text().strip().substring(1).strip();
     }
 
-    /** Rejects a comment that could be a row with text ids, unless it is above the header or among {@code knownComments}. */
-    private void checkLeadingComments(TextSample sample, List<String> knownComments) {
+    /**
+     * Rejects a comment that could be a row with text ids, unless it is above the header or among {@code knownComments}.
+     *
+     * @param hasLeadingComments see {@link LayoutHints}; a line such as "% bip positive" is then no row of three fields
+     * @param acceptsSkipLines whether {@code --skip-lines} applies to the file and would skip no header
+     */
+    private void checkLeadingComments(
+            TextSample sample, List<String> knownComments, boolean hasLeadingComments, boolean acceptsSkipLines) {
         for (TextSample.Line line : sample.comments().reversed()) {
             String comment = stripCommentSign(line);
             if (Stream.of(delimiter, Delimiter.WHITESPACE)
@@ -150,15 +180,16 @@ public record TextLayout(
                             && columnNames.equals(List.of(TextSample.splitLine(comment, candidate))))) {
                 return;
             }
-            // With whitespace, hasFieldsOfRow would refuse any prose with as many words as a row.
-            boolean isWhitespace = delimiter == Delimiter.WHITESPACE;
+            boolean acceptsProse = hasLeadingComments && delimiter == Delimiter.WHITESPACE;
             if (!knownComments.contains(comment)
-                    && (isWhitespace ? mayBeRow(line.text()) : hasFieldsOfRow(line.text()))) {
+                    && (acceptsProse ? mayBeRow(line.text()) : hasFieldsOfRow(line.text()))) {
                 throw Row.createError(
                         sample.file(),
                         line.number(),
                         Row.quoteText(line.text())
-                                + " could be a comment or data. Add a header above the data, or remove the comment.");
+                                + " could be a comment or data. If it is a comment, "
+                                + (acceptsSkipLines ? "set --skip-lines " + line.number() : "remove it")
+                                + ". Otherwise quote its first field.");
             }
         }
     }

@@ -183,18 +183,20 @@ public final class TextTable implements Table {
 
     /**
      * Rejects a record of several lines, since two stray quotes around rows form one too. Above the data, as in a header
-     * with a wrapped cell, it is accepted if each further line has too few separators to be one of the rows below.
+     * with a wrapped cell, it is accepted if each further line has too few separators to be one of the rows below. That
+     * holds in every line of a table in memory, for which no option declares such fields.
      */
     private void checkSingleLine(TextChunk chunk, int index) {
         long lineNumber = chunk.getLineNumber(index);
-        boolean isAboveRows =
-                lineNumber < layout.firstDataLine() && !layout.sampleRows().isEmpty();
-        if (chunk.getText(index).lines().skip(1).anyMatch(line -> !isAboveRows || layout.hasSeparatorsOfRow(line))) {
+        boolean isInMemory = file.text() != null;
+        boolean mayWrap = isInMemory
+                || (lineNumber < layout.firstDataLine() && !layout.sampleRows().isEmpty());
+        if (chunk.getText(index).lines().skip(1).anyMatch(line -> !mayWrap || layout.hasSeparatorsOfRow(line))) {
             throw Row.createError(
                     file.path(),
                     lineNumber,
-                    "the quoted field spans lines that could be rows between two stray quotes."
-                            + " Remove the quotes, or set --multiline-fields if it is one value.");
+                    "the quoted field spans lines that could be rows between two stray quotes. Remove the quotes, or "
+                            + (isInMemory ? "the line breaks" : "set --multiline-fields") + " if it is one value.");
         }
     }
 
@@ -221,10 +223,7 @@ public final class TextTable implements Table {
             isAmbiguous = commentRule == CommentRule.TEXT_IDS && layout.hasFieldsOfRow(line);
         }
         if (isAmbiguous) {
-            throw Row.createError(
-                    file.path(),
-                    chunk.getLineNumber(index),
-                    Row.quoteText(line) + " could be a comment or data. Remove it, or quote its first field.");
+            throw chunk.createAmbiguousCommentError(index);
         }
         return true;
     }

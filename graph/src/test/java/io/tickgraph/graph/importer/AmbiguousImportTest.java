@@ -2,7 +2,6 @@ package io.tickgraph.graph.importer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -200,16 +199,6 @@ final class AmbiguousImportTest extends ImportFixture {
     }
 
     @Test
-    void importsLeadingRowWhoseIdIsACommentSign() throws IOException {
-        ImportOptions options = createDirectedOptions("# b\na b\nb c\n");
-        options.idType = IdType.TEXT;
-        options.hasHeader = false;
-        List<String> edges = importEdges(options);
-        ExpectedFailure.expectFailure(
-                AssertionError.class, "#>b", () -> assertEquals(List.of("#>b", "a>b", "b>c"), edges));
-    }
-
-    @Test
     void rejectsLeadingRowAboveAComment() throws IOException {
         ImportOptions options = createDirectedOptions("#a b\n# end of list\nc d\nd e\n");
         options.idType = IdType.TEXT;
@@ -315,6 +304,23 @@ final class AmbiguousImportTest extends ImportFixture {
         options.sourceColumn = "a";
         options.targetColumn = "b";
         assertEquals(List.of("1>2 weight=40.0", "2>1 weight=40.0"), importEdges(options));
+    }
+
+    @Test
+    void refusesSocioPatternsMetadataAsContacts() throws IOException {
+        ImportOptions options =
+                createOptions("metadata.txt", "1426\t5B\tM\n1427\t5B\tF\n1428\tTeachers\tUnknown\n1429\t1A\tU\n");
+        options.format = ImportFormat.SOCIOPATTERNS;
+        assertRejected(options, "metadata", "--people", "--ids text");
+        options.idType = IdType.TEXT;
+        assertEquals(4, importEdges(options).size() / 2);
+    }
+
+    @Test
+    void acceptsSocioPatternsContactsWithSomeIdsThatAreGenders() throws IOException {
+        ImportOptions options = createOptions("contacts.txt", "20\tA\tF\n20\tA\tM\n40\tA\tB\n");
+        options.format = ImportFormat.SOCIOPATTERNS;
+        assertEquals(3, importEdges(options).size() / 2);
     }
 
     @Test

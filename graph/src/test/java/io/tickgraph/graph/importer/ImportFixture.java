@@ -61,6 +61,14 @@ abstract class ImportFixture {
         return options;
     }
 
+    /** Writes the files parts/part-0, parts/part-1, ... */
+    ImportOptions createPartOptions(String... contents) throws IOException {
+        for (int index = 0; index < contents.length; index++) {
+            writeFile("parts/part-" + index, contents[index]);
+        }
+        return createOptions(directory.resolve("parts"));
+    }
+
     static ImportReport runImport(ImportOptions options) throws IOException {
         return GraphImporter.importGraph(options, _ -> {});
     }

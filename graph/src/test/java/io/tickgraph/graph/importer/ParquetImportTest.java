@@ -12,6 +12,9 @@ import java.sql.SQLException;
 import java.util.List;
 import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ParquetImportTest extends ImportFixture {
     @Test
@@ -148,6 +151,39 @@ final class ParquetImportTest extends ImportFixture {
         assertEquals(List.of("1>2"), importEdges(options));
     }
 
+    /** pyarrow wrote the ages 40 and 66 as Polars stores an Int128: 16 little-endian bytes without an annotation. */
+    @Test
+    void rejectsInt128AsLabelUnlessOmitted() throws IOException {
+        Path file = writeFile("table.parquet", readResource("int128.parquet"));
+        ImportOptions options = createOptions(file);
+        options.sourceColumn = "id";
+        options.targetColumn = "contact";
+        options.peoplePaths = List.of(file);
+        assertRejected(options, "age", "Int128");
+        options.attributeColumns = List.of("contact");
+        assertEquals(List.of("1 contact=2", "2 contact=1"), importPeople(options));
+        options.layerColumn = "age";
+        assertRejected(options, "age", "Int128");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"01000000", "00000001", "00000041"})
+    void rejectsBinaryIntegerAsLabel(String hexBytes) throws IOException, SQLException {
+        ImportOptions options = createOptions("edges.csv", "1,1\n");
+        options.peoplePaths =
+                List.of(writeParquet("people.parquet", "SELECT 1 AS id, unhex('" + hexBytes + "') AS ward"));
+        assertRejected(options, "ward", "control character");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"41420000, AB", "00000000, ''"})
+    void readsBinaryTextWithNulPadding(String hexBytes, String label) throws IOException, SQLException {
+        ImportOptions options = createOptions("edges.csv", "1,1\n");
+        options.peoplePaths =
+                List.of(writeParquet("people.parquet", "SELECT 1 AS id, unhex('" + hexBytes + "') AS ward"));
+        assertEquals(List.of("1 ward='" + label + "'"), importPeople(options));
+    }
+
     /** pyarrow wrote ten minutes as duration("s") in the column seconds, and as duration("ns") in weight. */
     @Test
     void rejectsDurationsInFractionsOfASecond() throws IOException {
@@ -156,6 +192,61 @@ final class ParquetImportTest extends ImportFixture {
         assertRejected(options, "weight", "durations");
         options.weightColumn = "seconds";
         assertEquals(List.of("1>2 weight=600.0"), importEdges(options));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            org.apache.spark.sql.parquet.row.metadata | {"fields": [{"name": "stay", "type": "interval day to second"}]}
+            org.apache.spark.sql.parquet.row.metadata | {"fields": [{"name": "stay", "type": "interval year"}]}
+            pandas | {"columns": [{"field_name": "stay", "numpy_type": "timedelta64[ns]"}]}
+            pandas | {"columns": [{"field_name": "stay", "numpy_type": "period[M]"}]}
+            """)
+    void rejectsTimeWhoseUnitIsOnlyInTheMetadata(String key, String metadata) throws IOException, SQLException {
+        Path file = writeParquet(
+                "table.parquet",
+                "SELECT 1 AS id, 1 AS contact, 600000000 AS stay",
+                "(KV_METADATA {'" + key + "': '" + metadata + "'})");
+        ImportOptions options = createOptions(file);
+        options.weightColumn = "stay";
+        assertRejected(options, "stay", "durations");
+
+        options = createOptions("edges.csv", "1,1\n");
+        options.peoplePaths = List.of(file);
+        assertRejected(options, "stay", "durations");
+        options.attributeColumns = List.of("contact");
+        assertEquals(List.of("1 contact=1"), importPeople(options));
+    }
+
+    @Test
+    void keepsNamesThatDifferOnlyInLetterCase() throws IOException, SQLException {
+        Path file = writeParquet(
+                "table.parquet",
+                "SELECT 1 AS id, {'a': [1], 'b': 2} AS nested, 1 AS contact, 30 AS Duration, 0.5 AS xuration");
+        // DuckDB cannot write both names.
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        Files.writeString(file, content.replace("xuration", "duration"), StandardCharsets.ISO_8859_1);
+        ImportOptions options = createOptions(file);
+        options.sourceColumn = "id";
+        options.targetColumn = "contact";
+        options.weightColumn = "duration";
+        assertEquals(List.of("1>1 weight=0.5"), importEdges(options));
+
+        options.peoplePaths = List.of(file);
+        assertRejected(options, "several columns are named");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"file_row_number", "FILE_ROW_NUMBER"})
+    void numbersRangeIndexByRowDespiteStoredRowNumbers(String name) throws IOException, SQLException {
+        ImportOptions options = createOptions("edges.csv", "1,2\n");
+        options.peoplePaths = List.of(writeParquet(
+                "people.parquet",
+                "SELECT unnest([5, 30, 70]) AS age, unnest([1, 2, 0]) AS " + name,
+                "(KV_METADATA {pandas: '{\"index_columns\": [{\"kind\": \"range\", \"name\": \"id\","
+                        + " \"start\": 0, \"stop\": 3, \"step\": 1}]}'})"));
+        assertEquals(
+                List.of("0 age=5 file_row_number=1", "1 age=30 file_row_number=2", "2 age=70 file_row_number=0"),
+                importPeople(options));
     }
 
     @Test

@@ -3,9 +3,11 @@ package io.tickgraph.graph.importer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table in several files gives the graph of the whole table, or an error. */
@@ -42,6 +44,50 @@ final class PartsImportTest extends ImportFixture {
         options.targetColumn = "2";
         options.weightColumn = "3";
         assertEquals(List.of("1>2 weight=5.0", "3>4 weight=6.0"), importEdges(options));
+    }
+
+    @Test
+    void matchesNamesThatDifferOnlyInLetterCaseExactly() throws IOException {
+        ImportOptions options = createParts(
+                "source,target,Duration,duration\n1,2,30,0.5\n", "source,target,duration,Duration\n3,4,1.5,90\n");
+        options.weightColumn = "duration";
+        assertEquals(List.of("1>2 weight=0.5", "3>4 weight=1.5"), importEdges(options));
+    }
+
+    @Test
+    void keepsPartitionColumnThatDiffersFromAStoredOneInLetterCase() throws IOException {
+        Path part = writeFile("edges/layer=home/part-0.csv", "source,target,Layer\n1,1,ground\n");
+        ImportOptions options = createOptions(directory.resolve("edges"));
+        options.layerColumn = "layer";
+        assertEquals(List.of("1>1 layer='home'"), importEdges(options));
+
+        options.peoplePaths = List.of(directory.resolve("people"));
+        writeFile("people/age=adult/part-0.csv", "id,Age\n1,34\n");
+        assertRejected(options, "several columns are named");
+
+        options = createOptions(part);
+        options.peoplePaths = List.of(directory.resolve("people/age=adult/part-0.csv"));
+        assertEquals(List.of("1>1 layer='ground'"), importEdges(options));
+        assertEquals(List.of("1 age=34"), importPeople(options));
+    }
+
+    @Test
+    void findsDirectedEdgeInAnyTypeColumnOfAnyPart() throws IOException {
+        assertRejected(
+                createPartOptions("source,target,type,Type\n1,2,home,Directed\n"), "part-0, line 2", "--directed");
+        assertRejected(
+                createPartOptions("source,target,Type\n1,2,Undirected\n", "2,3,Directed\n"),
+                "part-1, line 1",
+                "--directed");
+    }
+
+    @Test
+    void readsSocioPatternsPartWithoutAHeaderLikeTheFirst() throws IOException {
+        ImportOptions options = createPartOptions("i,j,t\n1,2,20\n", "1,2,40\n");
+        options.format = ImportFormat.SOCIOPATTERNS;
+        assertEquals(List.of("1>2 weight=40.0", "2>1 weight=40.0"), importEdges(options));
+        writeFile("parts/part-1", "40,1,2,1A,1B\n");
+        assertRejected(options, "part-1", "other columns");
     }
 
     @Test
@@ -105,6 +151,23 @@ final class PartsImportTest extends ImportFixture {
         assertEquals(List.of("1>2", "3>4"), importEdges(options));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "SOCIOPATTERNS, Survey|20 1 2|, 40 3 4|60 5 6|",
+        "CSV, Survey|1 2 {}|, 3 4 {}|5 6 {}|",
+        "CSV, Survey|1 2 {}|, 3 4 {}|",
+        "CSV, Survey|, 3 4|5 6|"
+    })
+    void skipsNoRowOfALaterPartInAnyFormat(ImportFormat format, String firstPart, String secondPart)
+            throws IOException {
+        ImportOptions options = createPartOptions(firstPart.replace('|', '\n'), secondPart.replace('|', '\n'));
+        options.format = format;
+        options.skippedLineCount = 1;
+        assertRejected(options, "part-1", "line 1", "--skip-lines");
+        writeFile("parts/part-1", "Survey\n" + secondPart.replace('|', '\n'));
+        assertContains(importEdges(options).toString(), "3>4");
+    }
+
     @Test
     void rejectsGapInPartNumbers() throws IOException {
         writeFile("edges.0", "1,2\n");
@@ -147,10 +210,7 @@ final class PartsImportTest extends ImportFixture {
     }
 
     private ImportOptions createParts(String... contents) throws IOException {
-        for (int index = 0; index < contents.length; index++) {
-            writeFile("parts/part-" + index, contents[index]);
-        }
-        ImportOptions options = createOptions(directory.resolve("parts"));
+        ImportOptions options = createPartOptions(contents);
         options.directed = true;
         return options;
     }

@@ -12,6 +12,7 @@ import io.tickgraph.api.ValueType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.bulk.BulkBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,12 +98,7 @@ record Activations(
 
     /** Must be called at most once per person and tick, and for everyone in the first tick of a stage. */
     void writeRows(VertexBlock block) {
-        for (int row = 0; row < block.getRowCount(); row++) {
-            Vertex person = block.getVertex(row);
-            if (person.isInSample(reporter)) {
-                writeChanges(person);
-            }
-        }
+        Columns.visitVertices(block.selectRows(BulkBlock.of(block).flagSampled(reporter)), this::writeChanges);
     }
 
     private void writeChanges(Vertex person) {

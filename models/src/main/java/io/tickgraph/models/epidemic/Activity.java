@@ -1,13 +1,18 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
+import io.tickgraph.api.bulk.BulkBlock;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,10 +84,40 @@ record Activity(
                 && (level == null || person.getActiveGroups(level.trigger()).isActive(level.getGroup(person)));
     }
 
+    /** Clears the {@code flags} of the rows for which {@link #isActiveFor} is false, and returns them. */
+    long[] retainActive(VertexBlock block, long[] flags) {
+        if (!ticks.containsTick(block.getTick()) || !isTriggered(block)) {
+            Arrays.fill(flags, 0, block.getRowCount(), 0);
+        } else if (level != null) {
+            Columns.retainFlags(block, this::isActiveFor, flags);
+        }
+        return flags;
+    }
+
+    /** Returns 1 for each row of {@code selection} for which {@link #isActiveFor} is true, and 0 for the others. */
+    long[] flagSelected(VertexBlock block, Selection selection) {
+        return retainActive(block, BulkBlock.of(block).flagSelected(selection));
+    }
+
     /** Returns whether the threshold, if any, held for {@code person} in the tick before that of {@code view}. */
     boolean wasTriggeredFor(Vertex view, VertexView person) {
         return (trigger == null || view.wasActive(trigger))
                 && (level == null || view.getActiveGroups(level.trigger()).wasActive(level.getGroup(person)));
+    }
+
+    /** Clears the {@code flags} of the rows for which {@link #wasTriggeredFor} is false, and returns them. Requires a row. */
+    long[] retainTriggeredBefore(VertexBlock block, long[] flags) {
+        Vertex view = block.getVertex(0);
+        if (trigger != null && !view.wasActive(trigger)) {
+            Arrays.fill(flags, 0, block.getRowCount(), 0);
+        } else if (level != null) {
+            ActiveGroups activeGroups = view.getActiveGroups(level.trigger());
+            long[] groups = level.readGroups(block);
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                flags[row] &= activeGroups.wasActive(level.trigger().checkGroup(groups[row])) ? 1 : 0;
+            }
+        }
+        return flags;
     }
 
     /** Returns whether the run-wide threshold, if any, holds. */

@@ -12,11 +12,15 @@ import java.util.stream.IntStream;
  *
  * @param ages ascending, one for each of {@code rows}
  */
-record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, List<InputTable.Row> rows) {
+record AgeIntervals(
+        InputTable table, int ageColumn, int probabilityColumn, List<Double> ages, List<InputTable.Row> rows) {
     private static final Set<Double> ABRIDGED_WIDTHS_YEARS = Set.of(5.0, 10.0);
 
     /** With this many intervals of five or ten years, a table has the form in which abridged ones are published. */
     private static final int MIN_ABRIDGED_INTERVAL_COUNT = 4;
+
+    /** From this age, {@code qx} = 1 is how actuarial tables end, and no open interval. */
+    private static final int MIN_TERMINAL_AGE = 110;
 
     /** What the other columns state about the period of {@code qx}. */
     private enum Period {
@@ -42,6 +46,9 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
         for (int index = 0; index < rows.size(); index++) {
             probabilities.put(ages.get(index), isAbridged ? convertToAnnual(index) : getProbability(index));
         }
+        if (!isAbridged && endsInOpenInterval() && readsOpenInterval()) {
+            probabilities.put(ages.getLast(), convertToAnnual(rows.size() - 1));
+        }
         double lastWidth = findLastWidth();
         if (lastWidth > 0) {
             double probability = getProbability(rows.size() - 1);
@@ -52,17 +59,51 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
         return probabilities;
     }
 
+    /** Returns whether a last {@code qx} of 1 is that of a published table, and no maximum age in a table of annual values. */
+    private boolean endsInOpenInterval() {
+        InputTable.Row lastRow = rows.getLast();
+        if (getProbability(rows.size() - 1) < 1) {
+            return false;
+        }
+        int widthColumn = table.findOptionalColumn("n");
+        boolean isDeclaredAnnual = widthColumn >= 0 && lastRow.getNumber(widthColumn) == 1;
+        boolean followsSingleYear =
+                rows.size() > 1 && getWidth(rows.size() - 2) <= 1 && ages.getLast() < MIN_TERMINAL_AGE;
+        return lastRow.getText(ageColumn).endsWith("+")
+                || (!isDeclaredAnnual && (followsSingleYear || table.findOptionalColumn("mx", "nmx", "ex") >= 0));
+    }
+
+    /** Returns false for a stored run up to scenario version 4, which took that {@code qx} as annual. */
+    private boolean readsOpenInterval() {
+        Stage stage = table.configuration().stage();
+        if (stage.findVersionIn(stage.firstTick()) <= ScenarioHistory.FOURTH_VERSION) {
+            return false;
+        }
+        if (stage.findVersionIn(findTableTick()) <= ScenarioHistory.FOURTH_VERSION) {
+            throw rows.getLast()
+                    .createError("in the parent of this fork, an earlier release took qx = 1 of the open interval as"
+                            + " annual, so everyone of that age died at once. Repeat the parent as a new run.");
+        }
+        return true;
+    }
+
+    /** Returns the first tick since which the lineage has had this table. */
+    private int findTableTick() {
+        return table.configuration()
+                .stage()
+                .findChangeTick(model -> Parameters.describeKeys(model.get("demography"), "life_table"));
+    }
+
     /** Returns the years that the last row's {@code n} gives its {@code qx}; no positive number if it gives none. */
     private double findLastWidth() {
         Stage stage = table.configuration().stage();
-        int tableTick = stage.findChangeTick(model -> Parameters.describeKeys(model.get("demography"), "life_table"));
         int widthColumn = table.findOptionalColumn("n");
         // In a table of single years, a column of that name may have another meaning.
         boolean hasWidths = widthColumn >= 0
                 && IntStream.range(0, rows.size() - 1)
                         .allMatch(index ->
                                 getWidth(index) > 1 || rows.get(index).getNumber(widthColumn) == getWidth(index));
-        if (!stage.hasFourthVersionIn(tableTick) || !hasWidths || getProbability(rows.size() - 1) == 1) {
+        if (!stage.hasFourthVersionIn(findTableTick()) || !hasWidths || getProbability(rows.size() - 1) == 1) {
             return 0;
         }
         double width = rows.getLast().getNumber(widthColumn);
@@ -152,8 +193,9 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
         if (expectancyColumn >= 0) {
             return 1 / row.parseNumber(expectancyColumn, Demography.MAX_INITIAL_AGE);
         }
-        throw row.createError("qx = 1 in the open interval of an abridged life table gives no annual probability. Add"
-                + " a column 'mx' with its death rate, or 'ex' with its life expectancy; the other rows may be empty.");
+        throw row.createError("qx = 1 in the open interval of a life table gives no annual probability. Add a column"
+                + " 'mx' with its death rate, or 'ex' with its life expectancy; the other rows may be empty. For a"
+                + " maximum age, write it without '+', and add a column 'n' with 1 in all rows.");
     }
 
     private double getWidth(int index) {

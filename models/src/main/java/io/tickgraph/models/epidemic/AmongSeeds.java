@@ -34,8 +34,13 @@ final class AmongSeeds {
                 streamName,
                 builder.addTrigger(name, ticks),
                 Quota.ofPriorities(entry.table().get("count").asLongIn(0, Quota.MAX_COUNT), 1, 1),
-                person ->
-                        entry.from().get((int) person.getLong(state)) && filter.test(person) ? 0 : Selection.NO_CLASS);
+                new Eligibility(
+                        state,
+                        Eligibility.tabulateStates(configuration.stage(), entry.from()),
+                        List.of(),
+                        null,
+                        List.of(),
+                        new Members(filter, 1, null)));
         return entry.createSeed(configuration, person -> person.isSelected(selection));
     }
 }

@@ -120,9 +120,18 @@ record Branches(
                 : " for " + attribute.name() + "=" + lowerBound;
     }
 
+    /** Returns the quantiles below 1 at which the result of {@link #selectBranch} can change if the severity is 1, ascending. */
+    double[] listBoundaries(int stratum) {
+        double[] sums =
+                Arrays.copyOfRange(probabilities, stratum * transitions.length, (stratum + 1) * transitions.length);
+        for (int branch = 1; branch < sums.length; branch++) {
+            sums[branch] += sums[branch - 1];
+        }
+        return Arrays.stream(sums).filter(sum -> sum > 0 && sum < 1).distinct().toArray();
+    }
+
     /** Returns the branch at {@code quantile} in [0, 1). */
-    int selectBranch(double attributeValue, double quantile, double severity) {
-        int stratum = strata.findStratum(attributeValue);
+    int selectBranch(int stratum, double quantile, double severity) {
         int branchCount = transitions.length;
         double cumulative = 0;
         int branch = branchCount;

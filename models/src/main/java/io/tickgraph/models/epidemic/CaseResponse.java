@@ -3,7 +3,6 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.BitSet;
 import java.util.List;
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Isolation of detected cases and tracing of their contacts.
  *
  * @param usesIsolation whether anyone can be isolated, by this stage or by an ancestor
- * @param excludedStates see {@link Demography#parseExcludedStates}
+ * @param livingFlags by state, 0 for those of {@link Demography#parseExcludedStates}, and otherwise 1
  */
 record CaseResponse(
         PersonFields fields,
         boolean usesIsolation,
         boolean usesTracing,
         long[] detectedFlags,
-        BitSet excludedStates,
+        long[] livingFlags,
         TickCache<CaseRule[]> isolationRules,
         BySendingTick<TracingRules> tracing,
         BySendingTick<SignalType> tracingSignal,
@@ -53,14 +52,15 @@ record CaseResponse(
                     .requireCorrectedRule(
                             "'detected' with the 'where' of an isolation", ScenarioHistory.SECOND_VERSION);
         }
+        int stateCount = configuration.stage().disease().states().size();
+        BitSet excludedStates = Demography.parseExcludedStates(configuration.stage());
         return new CaseResponse(
                 configuration.fields(),
                 tracing.current().restrictions().usesIsolation(),
                 tracing.current().rules().length + tracing.inherited().rules().length > 0,
                 Columns.tabulateFlags(
-                        configuration.stage().disease().states().size(),
-                        state -> rules.stream().anyMatch(rule -> rule.states().get(state))),
-                Demography.parseExcludedStates(configuration.stage()),
+                        stateCount, state -> rules.stream().anyMatch(rule -> rule.stateFlags()[state] != 0)),
+                Columns.tabulateFlags(stateCount, state -> !excludedStates.get(state)),
                 // A rule's waiting cases are dismissed in the tick after its last.
                 new TickCache<>(tick -> Stream.of(isolationRules)
                         .filter(rule -> rule.activity().ticks().containsTick(tick)
@@ -94,17 +94,17 @@ record CaseResponse(
     /** Isolates the people whom a tracing signal reached. */
     void receiveTracing(VertexBlock block) {
         int sendingTick = block.getTick() - 1;
-        TracingRules rules = tracing.getRules(sendingTick);
-        var signals = ReceivedSignals.readSignals(block, tracingSignal.getRules(sendingTick));
-        long[] ruleMasks = rules.combineRuleMasks(signals);
-        for (int row = 0; row < signals.recipients().getRowCount(); row++) {
-            Vertex person = signals.recipients().getVertex(row);
-            int durationTicks = rules.findDuration(person, (int) ruleMasks[row]);
-            if (durationTicks > 0) {
-                counters.counting.countEvent(person, counters.traced);
-                isolatePerson(person, durationTicks);
-            }
+        SignalType type = tracingSignal.getRules(sendingTick);
+        VertexBlock reached = block.selectRows(block.countSignals(type));
+        if (reached.getRowCount() == 0) {
+            return;
         }
+        TracingRules rules = tracing.getRules(sendingTick);
+        var signals = ReceivedSignals.readSignals(reached, type);
+        long[] durations = rules.findDurations(signals.recipients(), rules.combineRuleMasks(signals));
+        VertexBlock traced = signals.recipients().selectRows(durations);
+        counters.counting.countEvents(traced, counters.traced);
+        isolatePeople(traced, traced.gatherColumn(durations));
     }
 
     /** Applies tests and rules to people who end the tick in {@code states}, after the {@link StateChange}s {@code changes}. */
@@ -123,55 +123,49 @@ record CaseResponse(
             rule.detection().flagWaiting(block, conditions);
         }
         VertexBlock affected = block.selectRows(conditions);
-        respondToRows(affected, affected.gatherColumn(states), affected.gatherColumn(changes));
-    }
-
-    private void respondToRows(VertexBlock block, long[] states, long[] changes) {
-        long[] ruleMasks = block.createColumn();
-        for (int row = 0; row < block.getRowCount(); row++) {
-            Vertex person = block.getVertex(row);
-            int state = (int) states[row];
-            boolean isDying = excludedStates.get(state);
-            ruleMasks[row] = applyRules(
-                    person,
-                    changes[row] == StateChange.NONE ? StateChange.NONE : state,
-                    testing != null && testing.testPerson(person, state) && !isDying,
-                    isDying);
+        if (affected.getRowCount() > 0) {
+            respondToRows(affected, affected.gatherColumn(states), affected.gatherColumn(changes));
         }
-        VertexBlock senders = block.selectRows(ruleMasks);
-        tracing.current().sendSignals(senders, tracingSignal.current(), senders.gatherColumn(ruleMasks));
     }
 
-    /**
-     * Returns the mask of the tracing rules that act on {@code person}. One who {@code isDying} does not isolate, and is a case
-     * only of a rule that lists the dead state.
-     */
-    private int applyRules(Vertex person, int enteredState, boolean hasPositiveResult, boolean isDying) {
-        boolean isDetectedByAny = hasPositiveResult;
-        for (CaseRule rule : isolationRules.getValue(person.getTick())) {
-            boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
-            isDetectedByAny |= isDetected && rule.members().filter().test(person);
-            if (rule.admitCase(person, isDetected && rule.members().test(person)) && !isDying) {
-                isolatePerson(person, rule.durationTicks());
+    /** A person who is dying does not isolate, and is a case only of a rule that lists the dead state. */
+    private void respondToRows(VertexBlock block, long[] states, long[] changes) {
+        long[] living = Columns.lookUp(block, livingFlags, states);
+        long[] positives = testing == null
+                ? block.createColumn()
+                : Columns.retainFlags(block, living, testing.testPeople(block, states));
+        long[] detectedByAny = Columns.copyColumn(block, positives);
+        for (CaseRule rule : isolationRules.getValue(block.getTick())) {
+            long[] detected = rule.flagDetected(block, states, changes, positives);
+            VertexBlock cases = block.selectRows(detected);
+            if (counters.detected != null) {
+                cases.scatterColumn(rule.members().filter().flagMatches(cases), detected);
+                Columns.addConditions(block, detected, detectedByAny);
             }
+            cases.scatterColumn(rule.members().flagMembers(cases), detected);
+            VertexBlock isolating =
+                    block.selectRows(Columns.retainFlags(block, living, rule.admitCases(block, detected)));
+            isolatePeople(isolating, Columns.createConstant(isolating, rule.durationTicks()));
         }
         TracingRules.Rule[] tracingRules = tracing.current().rules();
-        int ruleMask = 0;
+        long[] ruleMasks = block.createColumn();
         for (int index = 0; index < tracingRules.length; index++) {
             CaseRule rule = tracingRules[index].detection();
-            boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
-            isDetectedByAny |= isDetected;
-            ruleMask |= rule.admitCase(person, isDetected) && (isDetected || !isDying) ? 1 << index : 0;
+            long[] detected = rule.flagDetected(block, states, changes, positives);
+            Columns.addConditions(block, detected, detectedByAny);
+            long[] admitted = rule.admitCases(block, detected);
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                ruleMasks[row] |= (admitted[row] & (detected[row] | living[row])) << index;
+            }
         }
-        if (isDetectedByAny) {
-            counters.counting.countEvent(person, counters.detected);
+        counters.counting.countEvents(block.selectRows(detectedByAny), counters.detected);
+        VertexBlock senders = block.selectRows(ruleMasks);
+        if (senders.getRowCount() > 0) {
+            tracing.current().sendSignals(senders, tracingSignal.current(), senders.gatherColumn(ruleMasks));
         }
-        return ruleMask;
     }
 
-    private void isolatePerson(Vertex person, int durationTicks) {
-        if (fields.extendIsolation(person, durationTicks)) {
-            counters.counting.countEvent(person, counters.isolated);
-        }
+    private void isolatePeople(VertexBlock block, long[] durations) {
+        counters.counting.countEvents(fields.extendIsolations(block, durations), counters.isolated);
     }
 }

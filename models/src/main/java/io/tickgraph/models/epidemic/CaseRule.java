@@ -8,19 +8,21 @@ import io.tickgraph.api.Selection;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.VertexState;
+import io.tickgraph.api.bulk.BulkClassifier;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An isolation or tracing intervention. A person who enters one of {@code states}, or who gets a positive result if
+ * An isolation or tracing intervention. A person who enters a state with one of {@code stateFlags}, or who gets a positive result if
  * {@code followsTests}, is detected with {@code probability}. All rules share one detection draw, so that rules with
  * equal probabilities act on the same cases.
  */
 record CaseRule(
         InterventionEntry entry,
         Activity activity,
-        BitSet states,
+        long[] stateFlags,
         boolean followsTests,
         double probability,
         RandomStream detectionStream,
@@ -31,6 +33,23 @@ record CaseRule(
 
     /** The cases of one tick are {@code waiting}, and compete for the capacity of the next. */
     record Capacity(Selection selection, Field waiting) {}
+
+    /** {@code waiting} is 1 or 0, which gives class 0 or {@link Selection#NO_CLASS}. */
+    private record WaitingClassifier(Field waiting) implements BulkClassifier {
+        @Override
+        public int applyAsInt(VertexState person) {
+            return (int) person.getLong(waiting) - 1;
+        }
+
+        @Override
+        public long[] classifyRows(VertexBlock block) {
+            long[] classes = block.readLongs(waiting);
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                classes[row]--;
+            }
+            return classes;
+        }
+    }
 
     static void declareFields(Configuration configuration) {
         CaseResponse.listEntries(configuration.stage()).forEach(entry -> declareWaitingField(configuration, entry));
@@ -57,13 +76,12 @@ record CaseRule(
                 ? new Activity(entry.parseTicks())
                 : Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER);
         Field waiting = configuration.isAncestor() ? null : declareWaitingField(configuration, entry);
+        List<String> stateNames = entry.stage().disease().states();
+        BitSet states = followsTests ? new BitSet() : Parameters.parseNames(table.get("states"), stateNames);
         return new CaseRule(
                 entry,
                 activity,
-                followsTests
-                        ? new BitSet()
-                        : Parameters.parseNames(
-                                table.get("states"), entry.stage().disease().states()),
+                Columns.tabulateFlags(stateNames.size(), states::get),
                 followsTests,
                 table.get("probability").asDoubleIn(0, 1, 1),
                 configuration.declarations().declareStream("detection"),
@@ -73,11 +91,7 @@ record CaseRule(
                         ? null
                         : new Capacity(
                                 entry.declareSelection(
-                                        configuration,
-                                        CAPACITY_KEY,
-                                        1,
-                                        List.of(),
-                                        person -> person.getLong(waiting) != 0 ? 0 : Selection.NO_CLASS),
+                                        configuration, CAPACITY_KEY, 1, List.of(), new WaitingClassifier(waiting)),
                                 waiting));
     }
 
@@ -94,31 +108,32 @@ record CaseRule(
                         "waiting_" + entry.index() + (firstTick == 0 ? "" : "_from_" + firstTick), FieldType.UINT8);
     }
 
-    /** {@code enteredState} is {@link StateChange#NONE} if the person's state did not change. */
-    boolean detectsCase(Vertex person, int enteredState, boolean hasPositiveResult) {
-        return (followsTests ? hasPositiveResult : enteredState != StateChange.NONE && states.get(enteredState))
-                && activity.isActiveFor(person)
-                && person.drawDouble(detectionStream) < probability;
+    /** Returns 1 for each detected row, and 0 for the others. {@code positives} has 1 for a positive result. */
+    long[] flagDetected(VertexBlock block, long[] states, long[] changes, long[] positives) {
+        long[] flags = followsTests
+                ? Columns.copyColumn(block, positives)
+                : StateChange.flagEntries(block, changes, states, stateFlags);
+        if (probability < 1) {
+            Columns.retainFlags(
+                    block, Columns.flagSuccesses(block, block.drawLongs(detectionStream), probability), flags);
+        }
+        return activity.retainActive(block, flags);
     }
 
-    /** Sets the {@code conditions} of the rows for which {@link #admitCase} has an effect without a detection. */
+    /** Sets the {@code conditions} of the rows for which {@link #admitCases} has an effect without a detection. */
     void flagWaiting(VertexBlock block, long[] conditions) {
         if (capacity != null) {
             Columns.addConditions(block, block.readLongs(capacity.waiting), conditions);
         }
     }
 
-    /** Returns whether the rule acts on {@code person} in this tick. */
-    boolean admitCase(Vertex person, boolean isDetected) {
+    /** Returns 1 for each row on which the rule acts in this tick, and 0 for the others. The result may be {@code detected}. */
+    long[] admitCases(VertexBlock block, long[] detected) {
         if (capacity == null) {
-            return isDetected;
+            return detected;
         }
-        if (isDetected) {
-            person.setLong(capacity.waiting, 1);
-            person.stayActive();
-        } else if (person.getLong(capacity.waiting) != 0) {
-            person.setLong(capacity.waiting, 0);
-        }
-        return person.isSelected(capacity.selection) && activity.isActiveFor(person);
+        block.writeLongs(capacity.waiting, detected);
+        Columns.visitVertices(block.selectRows(detected), Vertex::stayActive);
+        return activity.flagSelected(block, capacity.selection);
     }
 }

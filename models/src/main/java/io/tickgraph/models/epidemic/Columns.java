@@ -1,16 +1,20 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.Field;
+import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.bulk.BulkBlock;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The loops over the columns of a {@link VertexBlock} that several rules share. */
 final class Columns {
-    /** Up to this number of entries other than 0, one vectorized pass per entry costs less than one scalar pass. */
-    private static final int MAX_COMPARED_ENTRIES = 3;
+    /** The low bits of a draw that {@link RandomStream#toUnitInterval} discards. */
+    static final int UNUSED_DRAW_BITS = 11;
 
     private Columns() {}
 
@@ -22,41 +26,79 @@ final class Columns {
     }
 
     static long[] createConstant(VertexBlock block, long value) {
-        long[] column = block.createColumn();
+        long[] column = allocate(block);
         Arrays.fill(column, 0, block.getRowCount(), value);
         return column;
     }
 
     static long[] lookUp(VertexBlock block, long[] table, long[] indexes) {
-        long[] values = block.createColumn();
-        int rowCount = block.getRowCount();
-        if (table.length < rowCount && countNonZero(table) <= MAX_COMPARED_ENTRIES) {
-            for (int index = 0; index < table.length; index++) {
-                if (table[index] != 0) {
-                    setBitsWhereEqual(indexes, rowCount, index, table[index], values);
-                }
-            }
-        } else {
-            for (int row = 0; row < rowCount; row++) {
-                values[row] = table[(int) indexes[row]];
-            }
-        }
-        return values;
+        return BulkBlock.of(block).lookUp(table, indexes);
     }
 
-    private static int countNonZero(long[] table) {
-        int count = 0;
-        for (long entry : table) {
-            count += entry == 0 ? 0 : 1;
-        }
-        return count;
+    /** Returns a column whose elements are undefined. */
+    static long[] allocate(VertexBlock block) {
+        return BulkBlock.of(block).allocateColumn();
     }
 
-    /** Sets {@code bits} in the rows of {@code values} whose non-negative element of {@code indexes} is {@code index}. */
-    private static void setBitsWhereEqual(long[] indexes, int rowCount, long index, long bits, long[] values) {
-        for (int row = 0; row < rowCount; row++) {
-            values[row] |= (((indexes[row] ^ index) - 1) >> (Long.SIZE - 1)) & bits;
+    static long[] copyColumn(VertexBlock block, long[] column) {
+        long[] copy = allocate(block);
+        System.arraycopy(column, 0, copy, 0, block.getRowCount());
+        return copy;
+    }
+
+    /** Returns the rows whose element of {@code values} is not {@code excluded}. */
+    static VertexBlock selectUnequal(VertexBlock block, long[] values, long excluded) {
+        long[] conditions = allocate(block);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            conditions[row] = values[row] ^ excluded;
         }
+        return block.selectRows(conditions);
+    }
+
+    /** Returns 1 for the rows whose element of {@code values} is {@code expected}, and 0 for the others. */
+    static long[] flagEqual(VertexBlock block, long[] values, long expected) {
+        long[] flags = allocate(block);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            flags[row] = -maskEqual(values[row], expected);
+        }
+        return flags;
+    }
+
+    /** Replaces each of {@code draws} with 1 if it is below {@code probability} as a uniform value in [0, 1), and otherwise with 0. */
+    static long[] flagSuccesses(VertexBlock block, long[] draws, double probability) {
+        long limit = computeDrawLimit(probability);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            draws[row] = ((draws[row] >>> UNUSED_DRAW_BITS) - limit) >>> (Long.SIZE - 1);
+        }
+        return draws;
+    }
+
+    /** Returns the number of values of {@link RandomStream#toUnitInterval} that are below {@code probability}. */
+    static long computeDrawLimit(double probability) {
+        return (long) Math.ceil(Math.scalb(probability, Long.SIZE - UNUSED_DRAW_BITS));
+    }
+
+    /** Keeps an element of {@code flags} at 1 only if that of {@code others} is 1. Returns {@code flags}. */
+    static long[] retainFlags(VertexBlock block, long[] others, long[] flags) {
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            flags[row] &= others[row];
+        }
+        return flags;
+    }
+
+    /** Likewise for a rule that is evaluated for each flagged vertex. */
+    static long[] retainFlags(VertexBlock block, Predicate<Vertex> rule, long[] flags) {
+        VertexBlock flagged = block.selectRows(flags);
+        long[] results = allocate(flagged);
+        for (int row = 0, rowCount = flagged.getRowCount(); row < rowCount; row++) {
+            results[row] = rule.test(flagged.getVertex(row)) ? 1 : 0;
+        }
+        flagged.scatterColumn(results, flags);
+        return flags;
+    }
+
+    static void writeConstant(VertexBlock block, Field field, long value) {
+        block.writeLongs(field, createConstant(block, value));
     }
 
     /** Returns the rows whose element of {@code indexes} has a flag other than 0. */

@@ -64,6 +64,10 @@ record ContactStrength(
     }
 
     double computeStrength(Edge edge, int layer) {
-        return layerFactors[layer] * (weight == null ? 1 : EdgeWeights.getWeight(edge, weight));
+        return computeStrength(weight == null ? 1 : EdgeWeights.getWeight(edge, weight), layer);
+    }
+
+    double computeStrength(double weightValue, int layer) {
+        return layerFactors[layer] * weightValue;
     }
 }

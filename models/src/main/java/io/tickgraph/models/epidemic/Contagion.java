@@ -6,10 +6,9 @@ import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of transmission. If all signals are equivalent, they have the type {@code counted}, without
+ * The sending side of the per-tick method. If all signals are equivalent, they have the type {@code counted}, without
  * payload; otherwise {@code detailed}. {@link Infection} gives the same result for both.
  */
 record Contagion(
@@ -18,9 +17,7 @@ record Contagion(
         SignalType counted,
         BySendingTick<SignalType> detailed,
         boolean sendsDetailed,
-        PersonFactor infectivity,
-        @Nullable InfectivityRange infectivityRange,
-        @Nullable Variants variants,
+        SenderPayloads senderPayloads,
         long[] susceptibleFlags,
         long[] contagiousFlags) {
     /** The result holds for all ticks, since a fork needs individual signals to apply new parameters to them. */
@@ -34,12 +31,6 @@ record Contagion(
                 || table.classCount() > 1
                 || table.dependsOnLayer()
                 || !ContactStrength.parseStrength(stage, graph).isUniform();
-    }
-
-    void checkInfectivity(VertexBlock block) {
-        if (infectivityRange != null) {
-            infectivityRange.checkPeople(block);
-        }
     }
 
     /** Derives the wake flags and the repeating broadcasts from {@code states} and the fields. */
@@ -75,28 +66,15 @@ record Contagion(
     }
 
     private long[][] encodePayloads(VertexBlock senders, long[] states) {
-        Restrictions rules = restrictions.current();
-        long[] payloads = rules.encodePayloads(senders, states);
-        if (rules.usesIsolation()) {
+        long[][] payloads = senderPayloads.encodePayloads(senders, states);
+        if (restrictions.current().usesIsolation()) {
             long[] isolatedFlags = senders.createColumn();
             for (int row = 0, rowCount = senders.getRowCount(); row < rowCount; row++) {
-                isolatedFlags[row] = payloads[row] & Restrictions.ISOLATION_BIT;
+                isolatedFlags[row] = payloads[0][row] & Restrictions.ISOLATION_BIT;
             }
             // The payload changes when the isolation ends.
             Columns.visitVertices(senders.selectRows(isolatedFlags), Vertex::stayActive);
         }
-        if (rules.format().isExtended()) {
-            double[] infectivities = infectivity.readValues(senders);
-            long[] indexes = variants == null ? senders.createColumn() : variants.readVariants(senders);
-            for (int row = 0; row < senders.getRowCount(); row++) {
-                int variant = (int) indexes[row];
-                payloads[row] |= ExposureFormat.encodeSource(
-                        variant,
-                        infectivityRange != null
-                                ? infectivityRange.computeProduct(senders, row, infectivities[row], variant)
-                                : infectivities[row] * (variants == null ? 1 : variants.getTransmissibility(variant)));
-            }
-        }
-        return rules.format().addProfiles(senders, payloads);
+        return payloads;
     }
 }

@@ -131,9 +131,20 @@ record Counting(
         addByState(block, entries, states, 1);
     }
 
-    void countEvent(Vertex person, @Nullable Counter counter) {
-        if (counter != null) {
-            addToCounter(person, counter, 1);
+    /** Adds 1 for each row. */
+    void countEvents(VertexBlock block, @Nullable Counter counter) {
+        if (counter == null || block.getRowCount() == 0) {
+            return;
+        }
+        long[] ones = Columns.createConstant(block, 1);
+        block.addToCounter(counter, ones);
+        if (sumsByCounter != null) {
+            for (Counter sum : sumsByCounter[counter.index()]) {
+                block.addToCounter(sum, ones);
+            }
+        }
+        if (levelsByCounter != null && levelsByCounter[counter.index()].length > 0) {
+            Columns.visitVertices(block, person -> addToLevels(person, counter, 1));
         }
     }
 

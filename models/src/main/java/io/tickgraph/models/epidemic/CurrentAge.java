@@ -51,6 +51,10 @@ final class CurrentAge {
                 : person.getLong(attribute);
     }
 
+    static long[] readLongs(VertexBlock block, VertexAttribute attribute) {
+        return isCurrentAge(attribute) ? block.readLongs(FIELD) : block.readLongs(attribute);
+    }
+
     static double[] readDoubles(VertexBlock block, VertexAttribute attribute) {
         if (!isCurrentAge(attribute)) {
             return block.readDoubles(attribute);

@@ -4,30 +4,13 @@ import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Quota;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.TriggerRule;
-import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexState;
+import io.tickgraph.api.VertexBlock;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** A vaccination with {@code doses_per_day}. */
 record DailyDoses(Activity activity, Dose dose, Selection selection) implements Vaccination {
     private static final String CAPACITY_KEY = "doses_per_day";
-
-    private record Classifier(Dose dose, Members members, PersonFilter[] priorities)
-            implements ToIntFunction<VertexState> {
-        @Override
-        public int applyAsInt(VertexState person) {
-            if (dose.isEligible(person, (int) person.getLong(dose.fields().state()))) {
-                for (int index = 0; index < priorities.length; index++) {
-                    if (priorities[index].test(person)) {
-                        return members.test(person) ? index : Selection.NO_CLASS;
-                    }
-                }
-            }
-            return Selection.NO_CLASS;
-        }
-    }
 
     static boolean isUsedBy(Parameter table) {
         return table.get(CAPACITY_KEY).isPresent();
@@ -53,14 +36,22 @@ record DailyDoses(Activity activity, Dose dose, Selection selection) implements 
                         CAPACITY_KEY,
                         priorities.length,
                         List.of(),
-                        new Classifier(dose, members, priorities)));
+                        new Eligibility(
+                                dose.fields().state(),
+                                Eligibility.tabulateStates(entry.stage(), dose.from()),
+                                dose.listExclusions(),
+                                null,
+                                List.of(priorities),
+                                members)));
     }
 
     @Override
-    public long vaccinatePerson(Vertex person, int state, long change) {
+    public long[] flagRecipients(VertexBlock block, long[] states, long[] changes) {
+        long[] flags = activity.flagSelected(block, selection);
         // An earlier campaign may have vaccinated the person in this tick, after the selection.
-        return person.isSelected(selection) && activity.isActiveFor(person) && !dose.isGivenByOtherCampaign(person)
-                ? dose.giveDose(person, change)
-                : change;
+        Eligibility.Exclusion sharedVaccine = dose.sharedVaccine();
+        return sharedVaccine == null
+                ? flags
+                : Columns.retainFlags(block, person -> !sharedVaccine.excludesPerson(person), flags);
     }
 }

@@ -253,7 +253,10 @@ record Demography(
         double probability = mortality.applyAsDouble(person);
         double quantile = person.drawDouble(stream);
         long tick = findNextBirthday(person);
-        if (probability > 0) {
+        // Spares most people the logarithms, whose ratio is at least quantile / probability if that exceeds 1.
+        boolean survivesYear = quantile > probability
+                && (ticksPerYear - 1) * quantile > (double) (tick - person.getTick()) * probability;
+        if (probability > 0 && !survivesYear) {
             double survivedTicks = (ticksPerYear - 1) * StrictMath.log1p(-quantile) / StrictMath.log1p(-probability);
             tick = Math.min(tick, (long) (person.getTick() + 1 + Math.floor(survivedTicks)));
         }

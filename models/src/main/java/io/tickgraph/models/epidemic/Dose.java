@@ -4,9 +4,10 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexState;
+import io.tickgraph.api.VertexBlock;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param protection the value for {@link PersonFields#protection}
  * @param vaccine see {@link Immunity#acquisition}
  * @param doseRecord see {@link DoseRecords}
+ * @param sharedVaccine see {@link SharedVaccine}
  */
 record Dose(
         PersonFields fields,
@@ -25,7 +27,7 @@ record Dose(
         @Nullable Field vaccine,
         @Nullable Field doseRecord,
         boolean allowsRepeat,
-        @Nullable SharedVaccine sharedVaccine,
+        Eligibility.@Nullable Exclusion sharedVaccine,
         Counting counting,
         @Nullable Counter counter) {
     static Dose parseDose(Configuration configuration, InterventionEntry entry) {
@@ -56,14 +58,13 @@ record Dose(
         return (int) Math.round(table.get("efficacy").asDoubleIn(0, 1, 0) * PersonFields.FULL_PROTECTION);
     }
 
-    boolean isEligible(VertexState person, int state) {
-        return from.get(state)
-                && (doseRecord == null || allowsRepeat || person.getLong(doseRecord) == 0)
-                && !isGivenByOtherCampaign(person);
-    }
-
-    boolean isGivenByOtherCampaign(VertexState person) {
-        return sharedVaccine != null && sharedVaccine.hasReached(person);
+    /** Returns what makes a person in one of the states {@link #from} ineligible. */
+    List<Eligibility.Exclusion> listExclusions() {
+        return Stream.concat(
+                        Stream.ofNullable(allowsRepeat ? null : doseRecord)
+                                .map(field -> new Eligibility.Exclusion(field, 1)),
+                        Stream.ofNullable(sharedVaccine))
+                .toList();
     }
 
     boolean hasEffect(Vertex person, long change) {
@@ -72,18 +73,25 @@ record Dose(
                 : change == StateChange.NONE;
     }
 
-    /** Returns {@code change}, or the dose's change of state if there was none. */
-    long giveDose(Vertex person, long change) {
-        counting.countEvent(person, counter);
+    /** Vaccinates all rows. The dose's change of state replaces each of {@code changes} that is {@link StateChange#NONE}. */
+    void giveDoses(VertexBlock block, long[] changes) {
+        counting.countEvents(block, counter);
         if (doseRecord != null) {
-            person.setLong(doseRecord, 1);
+            Columns.writeConstant(block, doseRecord, 1);
         }
         if (vaccine != null) {
-            person.setLong(vaccine, person.getTick() + 1L);
+            Columns.writeConstant(block, vaccine, block.getTick() + 1L);
         }
+        int rowCount = block.getRowCount();
         if (protection > 0) {
-            person.setLong(fields.protection(), Math.max(protection, person.getLong(fields.protection())));
+            long[] protections = block.readLongs(fields.protection());
+            for (int row = 0; row < rowCount; row++) {
+                protections[row] = Math.max(protection, protections[row]);
+            }
+            block.writeLongs(fields.protection(), protections);
         }
-        return change == StateChange.NONE ? to : change;
+        for (int row = 0; row < rowCount; row++) {
+            changes[row] = changes[row] == StateChange.NONE ? to : changes[row];
+        }
     }
 }

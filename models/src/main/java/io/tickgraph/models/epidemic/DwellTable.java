@@ -57,7 +57,20 @@ final class DwellTable {
     long[] sampleExitTicks(VertexBlock block, long[] transitions, long[] draws) {
         long[] indexes = hasStrata ? findDistributions(block, transitions) : transitions;
         long[] exitTicks = block.createColumn();
-        int rowCount = block.getRowCount();
+        sampleExitTicks(block.getTick(), indexes, draws, block.getRowCount(), exitTicks);
+        return exitTicks;
+    }
+
+    boolean isStratified(int transition) {
+        return stratifiedFlags[transition] != 0;
+    }
+
+    int getFirstDistribution(int transition) {
+        return (int) firstDistributions[transition];
+    }
+
+    /** Like the overload, for the distributions at {@code indexes}. */
+    void sampleExitTicks(int tick, long[] indexes, long[] draws, int rowCount, long[] exitTicks) {
         computeGuideIndexes(indexes, draws, rowCount, exitTicks);
         for (int row = lookUpTicks(exitTicks, 0, rowCount);
                 row < rowCount;
@@ -65,8 +78,7 @@ final class DwellTable {
             exitTicks[row] = Objects.requireNonNull(distributions.get((int) indexes[row]))
                     .sampleTicks(draws[row]);
         }
-        addTick(block.getTick(), rowCount, exitTicks);
-        return exitTicks;
+        addTick(tick, rowCount, exitTicks);
     }
 
     private void computeGuideIndexes(long[] indexes, long[] draws, int rowCount, long[] output) {

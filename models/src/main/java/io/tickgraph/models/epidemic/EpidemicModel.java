@@ -5,6 +5,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexProgram;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A configurable compartmental model on a contact network. The pages docs/epidemic-*.md specify it. */
@@ -21,6 +22,9 @@ public final class EpidemicModel implements Model {
         var fields = PersonFields.declareFields(builder, disease.states());
         var declarations = new Declarations(builder);
         Demography.declareFields(builder, declarations, stage);
+        Episodes episodes = TransmissionMethod.parseMethod(stage) == TransmissionMethod.EVENT
+                ? Episodes.declareFields(builder, disease)
+                : null;
         var configuration = new Configuration(
                 builder, declarations, stage, fields, Counting.declareCounting(builder, declarations, stage));
         // A fork keeps the fields of its ancestors, in their order.
@@ -31,14 +35,17 @@ public final class EpidemicModel implements Model {
             Variants.declareFields(configuration.withStage(ancestor));
             testing = Testing.declareTesting(configuration.withStage(ancestor));
         }
-        EpidemicProgram program = declareProgram(configuration, testing);
+        VertexProgram program = declareProgram(configuration, episodes, testing);
         EffectChecks.checkScenario(configuration);
         ForkRules.checkFork(stage);
-        ExpectedTraffic.declareTraffic(builder, stage, program.demography() != null);
+        ExpectedTraffic.declareTraffic(
+                builder, stage, stage.model().get("demography").isPresent());
         return program;
     }
 
-    private static EpidemicProgram declareProgram(Configuration configuration, @Nullable Testing testing) {
+    /** {@code episodes} is null under the per-tick method. */
+    private static VertexProgram declareProgram(
+            Configuration configuration, @Nullable Episodes episodes, @Nullable Testing testing) {
         ModelBuilder builder = configuration.builder();
         Stage stage = configuration.stage();
         Disease disease = stage.disease();
@@ -60,41 +67,36 @@ public final class EpidemicModel implements Model {
                 other -> TracingRules.declareRules(
                         other, restrictions.getRules(other.stage().firstTick())));
 
-        var trial = InfectionTrial.declareTrial(configuration);
-        var table = TransmissionTable.buildTable(stage.model(), disease, stage.layers());
-        var function = ExposureFunction.parseFunction(configuration, table, restrictions);
         Variants variants = Variants.parseVariants(configuration);
-        var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
-
-        boolean sendsDetailed = Contagion.needsDetailed(stage, builder.getGraph(), table, restrictions.current());
-        PersonFactor infectivity = PersonFactor.parseFactor(configuration, "infectivity");
-        var contagion = new Contagion(
-                table,
+        var recipients = Recipients.declareRecipients(configuration, variants);
+        var function = ExposureFunction.parseFunction(
+                configuration,
+                recipients.table(),
                 restrictions,
-                types.counted(),
-                types.detailed(),
-                sendsDetailed,
-                infectivity,
-                InfectivityRange.createRange(
-                        stage,
-                        infectivity,
-                        trial.susceptibility(),
-                        ContactStrength.parseStrength(stage, builder.getGraph())),
-                variants,
-                Columns.tabulateFlags(disease.states().size(), table::isSusceptible),
-                Columns.tabulateFlags(disease.states().size(), table::isContagious));
-        return new EpidemicProgram(
+                episodes == null ? InheritedInfectivity.parseChange(configuration) : null);
+        var tracingTypes = new TracingTypes(configuration, tracing);
+        Function<PersonUpdates, VertexProgram> method;
+        if (episodes == null) {
+            var types = SignalTypes.declareTypes(configuration, recipients, function, tracingTypes);
+            method = people -> PerTickEpidemic.declareProgram(configuration, people, types, function);
+        } else {
+            var types = AttemptTypes.declareTypes(configuration, tracingTypes);
+            method = people -> EventEpidemic.declareProgram(configuration, people, episodes, types, function);
+        }
+        var payloads = SenderPayloads.declarePayloads(configuration, restrictions.current(), recipients);
+        return method.apply(new PersonUpdates(
                 disease.initialState(),
                 fields,
-                Progression.declareProgression(builder, stage, fields, variants),
-                Infection.declareInfection(builder, stage, contagion, fields, trial, function),
+                Progression.declareProgression(builder, stage, fields, episodes, variants),
+                recipients,
+                payloads,
                 ScheduledEvents.declareEvents(configuration),
-                CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
+                CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, tracingTypes.getTypes()),
                 configuration.counting(),
                 transitions,
                 Activations.declareTable(configuration),
                 Demography.parseDemography(configuration),
                 FilterValues.declareChecks(configuration),
-                InheritedFields.findFields(configuration, variants, testing));
+                InheritedFields.findFields(configuration, variants, testing)));
     }
 }

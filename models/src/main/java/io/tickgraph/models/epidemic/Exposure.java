@@ -21,7 +21,14 @@ final class Exposure {
     }
 
     static long encodeWord(double strength, int contactClass, int pendingMask) {
-        long strengthBits = Float.floatToRawIntBits((float) Math.min(strength, Float.MAX_VALUE));
+        return encodeWord(strength, 0, contactClass, pendingMask);
+    }
+
+    /** Limits {@code strength} to {@code minStrength} and the largest float. Positive floats have the order of their bits. */
+    static long encodeWord(double strength, float minStrength, int contactClass, int pendingMask) {
+        long strengthBits = Math.min(
+                Math.max(Float.floatToRawIntBits((float) strength), Float.floatToRawIntBits(minStrength)),
+                Float.floatToRawIntBits(Float.MAX_VALUE));
         return (strengthBits << Integer.SIZE) | encodePayload(contactClass, pendingMask);
     }
 

@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.VertexBlock;
 import java.util.List;
 
@@ -66,8 +65,17 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         return (int) (secondWord >>> LAYER_BITS) & ((1 << VARIANT_BITS) - 1);
     }
 
+    /** Returns the number of delivered words for a payload of {@code payloadBytes}. */
+    static int countWords(int payloadBytes) {
+        return payloadBytes > Exposure.PAYLOAD_BYTES ? 2 : 1;
+    }
+
     boolean isExtended() {
         return payloadBytes > Exposure.PAYLOAD_BYTES;
+    }
+
+    double readInfectivity(long payload) {
+        return isExtended() ? getInfectivity(payload) : 1;
     }
 
     /** Returns the columns of the payload words: {@code payloads}, which it may modify, with the senders' profiles. */
@@ -75,10 +83,7 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         if (profile.bitCount() == 0) {
             return new long[][] {payloads};
         }
-        long[] profiles = senders.createColumn();
-        for (int row = 0; row < senders.getRowCount(); row++) {
-            profiles[row] = profile.encodeProfile(senders.getVertex(row));
-        }
+        long[] profiles = profile.encodeProfiles(senders);
         if (payloadBytes > Long.BYTES) {
             return new long[][] {payloads, profiles};
         }
@@ -88,9 +93,13 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         return new long[][] {payloads};
     }
 
-    long encodeSecondWord(EdgeSignal signal, int layer) {
-        long payload = signal.getPayload(0);
-        long senderProfile = payloadBytes > Long.BYTES ? signal.getPayload(1) : payload >>> PROFILE_SHIFT;
+    /** Returns the index of the payload word that has the profile. */
+    int getProfileWordIndex() {
+        return payloadBytes > Long.BYTES ? 1 : 0;
+    }
+
+    long encodeSecondWord(long payload, long profileWord, int layer) {
+        long senderProfile = payloadBytes > Long.BYTES ? profileWord : profileWord >>> PROFILE_SHIFT;
         return (((senderProfile << VARIANT_BITS) | getPayloadVariant(payload)) << LAYER_BITS) | layer;
     }
 

@@ -2,6 +2,8 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.TickView;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,10 @@ record ExposureFunction(
         @Nullable InheritedInfectivity inheritedInfectivity)
         implements EdgeFunction {
     static ExposureFunction parseFunction(
-            Configuration configuration, TransmissionTable table, BySendingTick<Restrictions> restrictions) {
+            Configuration configuration,
+            TransmissionTable table,
+            BySendingTick<Restrictions> restrictions,
+            @Nullable InheritedInfectivity inheritedInfectivity) {
         var strength = ContactStrength.parseStrength(
                 configuration.stage(), configuration.builder().getGraph());
         Layers layers = configuration.stage().layers();
@@ -35,7 +40,7 @@ record ExposureFunction(
                 restrictions,
                 restrictions.inherited().layers().equals(layers),
                 table.dependsOnLayer() || strength.dependsOnLayer(),
-                InheritedInfectivity.parseChange(configuration));
+                inheritedInfectivity);
     }
 
     @Override
@@ -44,17 +49,57 @@ record ExposureFunction(
         // An engine may count the signals without evaluating them if the function does not read its edge.
         boolean readsLayer = alwaysReadsLayer || !rules.isIdle(signal.getTick(), signal);
         int layer = readsLayer ? layers.getIndex(signal) : 0;
-        int[] classes = contactClasses[Exposure.getIndex(signal.getPayload(0))];
-        // The array is empty for a signal from a forked run's parent if the fork made its state non-contagious.
-        if (layer >= classes.length || classes[layer] == TransmissionTable.NO_CLASS) {
+        int contactClass = findContactClass(signal.getPayload(0), layer);
+        if (contactClass == TransmissionTable.NO_CLASS) {
             return false;
         }
         return rules.restrictSignal(
                 signal,
                 sharesLayers || !readsLayer ? layer : rules.layers().getIndex(signal),
                 computeInfectivity(signal, rules) * strength.computeStrength(signal, layer),
-                classes[layer],
+                contactClass,
                 false);
+    }
+
+    /**
+     * Like {@link #apply}, by column, for {@code count} attempts that are sent in the tick of {@code view}. The first word of a
+     * dropped one is 0.
+     */
+    void encodeExposures(
+            TickView view, long[][] payloads, long[] layerValues, double[] weights, int count, long[][] words) {
+        Restrictions rules = restrictions.current();
+        Restriction[] triggered = rules.listTriggered(view);
+        double[] scheduleFactors = rules.schedules() == null
+                ? null
+                : rules.schedules().getFactors(view.getTick(), false).byLayer();
+        ExposureFormat format = rules.format();
+        long[] firstPayloads = payloads[0];
+        long[] firstWords = words[0];
+        for (int row = 0; row < count; row++) {
+            long payload = firstPayloads[row];
+            int layer = layers.getIndex(layerValues[row]);
+            int contactClass = findContactClass(payload, layer);
+            double value = format.readInfectivity(payload) * strength.computeStrength(weights[row], layer);
+            long word = rules.encodeRestricted(
+                    triggered,
+                    null,
+                    0,
+                    payload,
+                    layer,
+                    scheduleFactors == null ? value : value * scheduleFactors[layer],
+                    contactClass);
+            // NO_WORD and NO_CLASS are negative.
+            firstWords[row] = word & ~((word | contactClass) >> (Long.SIZE - 1));
+        }
+        if (format.isExtended()) {
+            long[] profileWords = payloads[format.getProfileWordIndex()];
+            for (int row = 0; row < count; row++) {
+                words[1][row] = format.encodeSecondWord(
+                        firstPayloads[row], profileWords[row], layers.getIndex(layerValues[row]));
+            }
+        } else {
+            Arrays.fill(words[1], 0, count, 0);
+        }
     }
 
     /** Returns the infectivity of the signals that a fork's parent only counted. */
@@ -66,6 +111,12 @@ record ExposureFunction(
         if (inheritedInfectivity != null && signal.getTick() < restrictions.firstTick()) {
             return inheritedInfectivity.computeInfectivity(signal.getPayload(0));
         }
-        return rules.format().isExtended() ? ExposureFormat.getInfectivity(signal.getPayload(0)) : 1;
+        return rules.format().readInfectivity(signal.getPayload(0));
+    }
+
+    private int findContactClass(long payload, int layer) {
+        int[] classes = contactClasses[Exposure.getIndex(payload)];
+        // The array is empty for a signal from a forked run's parent if the fork made its state non-contagious.
+        return layer < classes.length ? classes[layer] : TransmissionTable.NO_CLASS;
     }
 }

@@ -39,7 +39,7 @@ final class ForkKeys {
 
     /** The changes that cannot be converted are refused; see {@link ForkRules}. */
     private static final String RESTRICTED = """
-            name states epihiper start_date ticks_per_day first_weekday
+            name transmission_method states epihiper start_date ticks_per_day first_weekday
             transmissions.contact transmissions.from transmissions.layers transmissions.probability transmissions.to
             layer_factors.factor layer_factors.layers weight_attribute infectivity susceptibility
             variants.name variants.transmissibility immunity.half_life immunity.source

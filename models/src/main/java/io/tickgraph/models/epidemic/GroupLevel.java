@@ -5,6 +5,7 @@ import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ record GroupLevel(GroupTrigger trigger, @Nullable VertexAttribute groupBy, int f
 
     int getGroup(VertexView person) {
         return groupBy == null ? 0 : trigger.checkGroup(person.getLong(groupBy));
+    }
+
+    /** Unlike {@link #getGroup}, it does not check them. */
+    long[] readGroups(VertexBlock block) {
+        return groupBy == null ? block.createColumn() : block.readLongs(groupBy);
     }
 
     void addDelta(Vertex person, GroupTrigger.Measure measure, long delta) {

@@ -11,11 +11,14 @@ final class Hazard {
     /** The saturation value. Its probability, 1 - exp(-48), is 1 at the resolution of the random values. */
     static final long CERTAIN = 48L << FRACTION_BITS;
 
+    /** The rate of probability 1. */
+    static final double CERTAIN_RATE = 1e100;
+
     private Hazard() {}
 
     /** Returns the rate with which an event has {@code probability} in one tick; finite, so that 0 * rate is 0. */
     static double convertToRate(double probability) {
-        return probability < 1 ? -StrictMath.log1p(-probability) : 1e100;
+        return probability < 1 ? -StrictMath.log1p(-probability) : CERTAIN_RATE;
     }
 
     /** Converts a non-negative {@code rate}, rounding up so that a positive rate never becomes 0. */

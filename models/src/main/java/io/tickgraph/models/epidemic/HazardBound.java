@@ -4,6 +4,7 @@ import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.WakeFunction;
+import io.tickgraph.api.event.AttemptBounds;
 import io.tickgraph.models.EdgeWeights;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,52 @@ record HazardBound(
 
     /** Returns the bound for any infectivity. */
     static WakeFunction computeBound(ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
+        HazardBound bound = computeUnitBound(function, table, trial);
+        InheritedInfectivity change = function.inheritedInfectivity();
+        BySendingTick<Restrictions> restrictions = function.restrictions();
+        return restrictions.current().format().isExtended()
+                        || restrictions.inherited().format().isExtended()
+                        || change != null
+                ? new ScaledWakeFunction(
+                        bound,
+                        Exposure.encodePayload(Exposure.getIndex(-1), Restrictions.ISOLATION_BIT),
+                        payload -> computeMaxInfectivity(payload, change))
+                : bound;
+    }
+
+    /** Returns the bounds of the event method, which are those of a sender who is not isolated. */
+    static AttemptBounds tabulateBounds(
+            ExposureFunction function, TransmissionTable table, InfectionTrial trial, boolean hasSenderFactors) {
+        HazardBound bound = computeUnitBound(function, table, trial);
+        Layers layers = function.layers();
+        int[] offsets = new int[bound.unitBounds.length];
+        // The states that are not contagious share the first entries.
+        int end = 2 * layers.count();
+        for (int state = 0; state < offsets.length; state++) {
+            if (bound.unitBounds[state].length > 0) {
+                offsets[state] = end;
+                end += 2 * layers.count();
+            }
+        }
+        double[] coefficients = new double[end];
+        for (int state = 0; state < offsets.length; state++) {
+            for (int layer = 0; offsets[state] > 0 && layer < layers.count(); layer++) {
+                double unitBound = bound.getUnitBound(state, 2 * layer);
+                coefficients[offsets[state] + 2 * layer] = unitBound;
+                coefficients[offsets[state] + 2 * layer + 1] = bound.getSummand(unitBound);
+            }
+        }
+        return new AttemptBounds(
+                layers.count() == 1 ? null : layers.attribute(),
+                layers.count(),
+                bound.weight,
+                offsets,
+                coefficients,
+                hasSenderFactors);
+    }
+
+    private static HazardBound computeUnitBound(
+            ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
         double[] classBounds = IntStream.range(0, table.classCount())
                 .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
                 .toArray();
@@ -51,7 +98,7 @@ record HazardBound(
                                         layerFactors[index / 2] * classBounds[classes[index / 2]] * maxFactors[index]))
                         .toArray())
                 .toArray(double[][]::new);
-        var bound = new HazardBound(
+        return new HazardBound(
                 bounds,
                 Stream.of(bounds).anyMatch(HazardBound::dependsOnLayer) ? function.layers() : Layers.SINGLE,
                 function.strength().weight(),
@@ -61,13 +108,6 @@ record HazardBound(
                                 Math.max(current.minStrength(), inherited.minStrength())
                                         / MIN_INFECTIVITY
                                         * Arrays.stream(classBounds).max().orElse(0)));
-        InheritedInfectivity change = function.inheritedInfectivity();
-        return current.format().isExtended() || inherited.format().isExtended() || change != null
-                ? new ScaledWakeFunction(
-                        bound,
-                        Exposure.encodePayload(Exposure.getIndex(-1), Restrictions.ISOLATION_BIT),
-                        payload -> computeMaxInfectivity(payload, change))
-                : bound;
     }
 
     private static double computeMaxInfectivity(long payload, @Nullable InheritedInfectivity change) {
@@ -116,9 +156,15 @@ record HazardBound(
     @Override
     public double computeProbability(Edge edge, long payload) {
         int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
-        double[] bounds = unitBounds[Exposure.getIndex(payload)];
-        double bound = index < bounds.length ? bounds[index] : 0;
-        return (bound > 0 ? minBound : Double.MIN_NORMAL)
-                + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
+        double bound = getUnitBound(Exposure.getIndex(payload), index);
+        return getSummand(bound) + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
+    }
+
+    private double getUnitBound(int state, int index) {
+        return index < unitBounds[state].length ? unitBounds[state][index] : 0;
+    }
+
+    private double getSummand(double unitBound) {
+        return unitBound > 0 ? minBound : Double.MIN_NORMAL;
     }
 }

@@ -1,45 +1,25 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Column;
-import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.VertexBlock;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The receiving side of transmission. One draw against the summed hazard decides whether a person is infected.
- *
- * @param protection null if the field is 0 for everyone
- */
+/** The receiving side of the per-tick method. One draw against the summed hazard decides whether a person is infected. */
 record Infection(
         Contagion contagion,
         boolean distinguishesSignals,
-        @Nullable Field protection,
-        PersonFactor susceptibility,
-        RandomStream infectionStream,
+        Recipients recipients,
         RandomStream infectorStream,
-        RandomStream outcomeStream,
         BySendingTick<CountedSignals> countedSignals) {
     static Infection declareInfection(
-            ModelBuilder builder,
-            Stage stage,
-            Contagion contagion,
-            PersonFields fields,
-            InfectionTrial trial,
-            ExposureFunction function) {
-        boolean usesProtection = stage.listLineage().stream()
-                .flatMap(ancestor -> InterventionEntry.listEntries(ancestor, "vaccination").stream())
-                .anyMatch(entry -> Dose.parseProtection(entry.table()) > 0);
+            ModelBuilder builder, Stage stage, Contagion contagion, Recipients recipients, ExposureFunction function) {
         return new Infection(
                 contagion,
                 Contagion.distinguishesSignals(stage, builder.getGraph(), contagion.table()),
-                usesProtection ? fields.protection() : null,
-                trial.susceptibility(),
-                trial.stream(),
+                recipients,
                 builder.addRandomStream("infector"),
-                builder.addRandomStream("outcome"),
                 CountedSignals.declareRules(builder, stage, contagion, function.computeCountedInfectivity()));
     }
 
@@ -76,11 +56,6 @@ record Infection(
         return infectorIds;
     }
 
-    /** Fails for a susceptibility above its declared bound, which could otherwise lose infections unnoticed. */
-    void checkSusceptibility(VertexBlock block) {
-        susceptibility.readValues(block);
-    }
-
     private void drawFromCounted(VertexBlock block, SignalType type, long[] blockStates, long[] blockChanges) {
         CountedSignals signals = countedSignals.getRules(block.getTick() - 1);
         if (signals.contactClass() == TransmissionTable.NO_CLASS) {
@@ -91,22 +66,24 @@ record Infection(
         long[] signalCounts = exposed.gatherColumn(blockCounts);
         long[] states = exposed.gatherColumn(blockStates);
         long[] changes = exposed.gatherColumn(blockChanges);
-        double[] multipliers = computeSusceptibilities(exposed);
-        if (contagion.variants() != null) {
-            contagion.variants().applyImmunity(exposed, multipliers);
+        double[] multipliers = recipients.computeSusceptibilities(exposed);
+        if (recipients.variants() != null) {
+            recipients.variants().applyImmunity(exposed, multipliers);
         }
-        long[] draws = exposed.drawLongs(infectionStream);
+        long[] draws = exposed.drawLongs(recipients.trial().stream());
         TransmissionTable.Outcomes[][] outcomesByState = contagion.table().outcomes();
         int rowCount = exposed.getRowCount();
         for (int row = 0; row < rowCount; ) {
             long state = states[row];
             double multiplier = multipliers[row];
             TransmissionTable.Outcomes outcomes = outcomesByState[(int) state][signals.contactClass()];
-            long unitHazard = Hazard.quantizeRate(outcomes.totalRate() * signals.strength() * multiplier);
+            long unitHazard =
+                    recipients.trial().computeHazard(outcomes, outcomes.totalRate() * signals.strength(), multiplier);
             // Consecutive rows usually have the same unitHazard.
             do {
                 if (Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCounts[row]), draws[row])) {
-                    changes[row] = StateChange.encodeInfection(outcomes.selectState(exposed, row, outcomeStream));
+                    changes[row] =
+                            StateChange.encodeInfection(outcomes.selectState(exposed, row, recipients.outcomeStream()));
                 }
             } while (++row < rowCount && states[row] == state && multipliers[row] == multiplier);
         }
@@ -121,22 +98,16 @@ record Infection(
             return;
         }
         long[] states = exposed.gatherColumn(blockStates);
-        double[] rates = computeRates(signals, states);
-        signals.applyRestrictions(contagion.restrictions().getRules(sendingTick), false, rates);
-        long[] infections = drawEvents(signals, rates);
+        double[] rates = recipients.computeRates(
+                signals, states, contagion.restrictions().getRules(sendingTick));
+        long[] infections = drawEvents(signals, states, rates);
         long[] changes = exposed.gatherColumn(blockChanges);
         long[] infectorIds = exposed.gatherColumn(blockInfectorIds);
         long[] draws = exposed.drawLongs(infectorStream);
-        TransmissionTable.Outcomes[][] outcomes = contagion.table().outcomes();
         for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
             if (infections[row] != 0) {
                 int position = selectInfector(rates, signals.getStart(row), signals.getStart(row + 1), draws[row]);
-                int state = outcomes[(int) states[row]][Exposure.getIndex(signals.getWord(position))].selectState(
-                        exposed, row, outcomeStream);
-                changes[row] = StateChange.encodeInfection(
-                        contagion.variants() == null
-                                ? state
-                                : StateChange.encodeVariant(state, signals.getVariant(position)));
+                changes[row] = recipients.encodeInfection(signals, states, position);
                 infectorIds[row] = signals.getSourceId(position);
             }
         }
@@ -144,31 +115,20 @@ record Infection(
         exposed.scatterColumn(infectorIds, blockInfectorIds);
     }
 
-    /** Returns the rate of each signal without the recipient's restrictions and susceptibility. */
-    private double[] computeRates(ReceivedSignals signals, long[] states) {
-        double[] rates = new double[signals.getCount()];
-        TransmissionTable.Outcomes[][] outcomes = contagion.table().outcomes();
-        for (int position = 0; position < rates.length; position++) {
-            long word = signals.getWord(position);
-            rates[position] = outcomes[(int) states[signals.getRow(position)]][Exposure.getIndex(word)].totalRate()
-                    * Exposure.getStrength(word);
-        }
-        if (contagion.variants() != null) {
-            contagion.variants().applyImmunity(signals, rates);
-        }
-        return rates;
-    }
-
     /** Returns 1 for each recipient who is infected, and 0 for the others. */
-    private long[] drawEvents(ReceivedSignals signals, double[] rates) {
+    private long[] drawEvents(ReceivedSignals signals, long[] states, double[] rates) {
         VertexBlock exposed = signals.recipients();
-        double[] multipliers = computeSusceptibilities(exposed);
+        double[] multipliers = recipients.computeSusceptibilities(exposed);
         long[] hazards = exposed.createColumn();
         for (int position = 0; position < rates.length; position++) {
             int row = signals.getRow(position);
-            hazards[row] = Hazard.addSaturating(hazards[row], Hazard.quantizeRate(rates[position] * multipliers[row]));
+            long hazard = recipients
+                    .trial()
+                    .computeHazard(
+                            recipients.getOutcomes(signals, states, position), rates[position], multipliers[row]);
+            hazards[row] = Hazard.addSaturating(hazards[row], hazard);
         }
-        long[] draws = exposed.drawLongs(infectionStream);
+        long[] draws = exposed.drawLongs(recipients.trial().stream());
         for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
             draws[row] = Hazard.causesEvent(hazards[row], draws[row]) ? 1 : 0;
         }
@@ -188,16 +148,5 @@ record Infection(
             cumulative += rates[++position];
         }
         return position;
-    }
-
-    private double[] computeSusceptibilities(VertexBlock block) {
-        double[] values = susceptibility.readValues(block);
-        if (protection != null) {
-            long[] protections = block.readLongs(protection);
-            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-                values[row] *= 1 - (double) protections[row] / PersonFields.FULL_PROTECTION;
-            }
-        }
-        return values;
     }
 }

@@ -56,7 +56,10 @@ record Layers(@Nullable EdgeAttribute attribute, int count) {
         if (attribute == null || count == 1) {
             return 0;
         }
-        long value = edge.getLong(attribute);
+        return getIndex(edge.getLong(attribute));
+    }
+
+    int getIndex(long value) {
         return value >= 0 && value < count ? (int) value : count - 1;
     }
 }

@@ -48,7 +48,11 @@ record LifeTable(@Nullable VertexAttribute groupBy, Map<Long, NavigableMap<Doubl
                 throw rows.getFirst().createError("expected a row for age 0");
             }
             var intervals = new AgeIntervals(
-                    table, probabilityColumn, List.copyOf(rowsByAge.keySet()), List.copyOf(rowsByAge.values()));
+                    table,
+                    ageColumn,
+                    probabilityColumn,
+                    List.copyOf(rowsByAge.keySet()),
+                    List.copyOf(rowsByAge.values()));
             probabilitiesByGroup.put(group, intervals.computeAnnualProbabilities());
         });
         return new LifeTable(groupBy, probabilitiesByGroup);

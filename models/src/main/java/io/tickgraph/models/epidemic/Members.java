@@ -1,7 +1,9 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
+import io.tickgraph.api.bulk.BulkBlock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,5 +33,20 @@ record Members(
     @Override
     public boolean test(VertexView person) {
         return filter.test(person) && (complianceStream == null || drawConstant(complianceStream, person) < compliance);
+    }
+
+    boolean includesEveryone() {
+        return filter.conditions().length == 0 && complianceStream == null;
+    }
+
+    /** Returns {@link #test} of each row as 1 or 0. */
+    long[] flagMembers(VertexBlock block) {
+        long[] flags = filter.flagMatches(block);
+        if (complianceStream == null) {
+            return flags;
+        }
+        long[] zeros = block.createColumn();
+        long[] draws = BulkBlock.of(block).drawLongs(complianceStream, zeros, zeros, 0);
+        return Columns.retainFlags(block, Columns.flagSuccesses(block, draws, compliance), flags);
     }
 }

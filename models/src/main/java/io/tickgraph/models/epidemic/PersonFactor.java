@@ -7,6 +7,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
+import io.tickgraph.api.bulk.BulkBlock;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,19 @@ interface PersonFactor {
     }
 
     double getMaxValue();
+
+    /** Returns an upper bound on the value of {@code person} at any age. */
+    default double getMaxLifetimeValue(VertexState person) {
+        return getValue(person);
+    }
+
+    default double[] readMaxLifetimeValues(VertexBlock block) {
+        double[] values = block.createDoubleColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            values[row] = getMaxLifetimeValue(block.getVertex(row));
+        }
+        return values;
+    }
 
     /** Returns the largest value that the scenario itself suggests. */
     default double getScale() {
@@ -113,6 +127,13 @@ interface PersonFactor {
         }
 
         @Override
+        public double getMaxLifetimeValue(VertexState person) {
+            return value.attribute() != null && CurrentAge.isCurrentAge(value.attribute())
+                    ? getMaxValue()
+                    : getValue(person);
+        }
+
+        @Override
         public double getMaxValue() {
             return Arrays.stream(value.values()).max().orElse(0);
         }
@@ -156,6 +177,27 @@ interface PersonFactor {
         }
 
         @Override
+        public double[] readValues(VertexBlock block) {
+            int rowCount = block.getRowCount();
+            long[] zeros = block.createColumn();
+            long[] ticks = birthTick == null ? zeros : block.readLongs(birthTick);
+            for (int row = 0; birthTick != null && row < rowCount; row++) {
+                ticks[row] = Math.max(0, ticks[row]);
+            }
+            long[] draws = BulkBlock.of(block).drawLongs(stream, ticks, zeros, 0);
+            double[] values = block.createDoubleColumn();
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = quantiles[(int) (draws[row] >>> (Long.SIZE - QUANTILE_BITS))];
+            }
+            return values;
+        }
+
+        @Override
+        public double[] readMaxLifetimeValues(VertexBlock block) {
+            return readValues(block);
+        }
+
+        @Override
         public double getMaxValue() {
             return quantiles[quantiles.length - 1];
         }
@@ -190,6 +232,11 @@ interface PersonFactor {
         }
 
         @Override
+        public double getMaxLifetimeValue(VertexState person) {
+            return CurrentAge.isCurrentAge(attribute) ? max : getValue(person);
+        }
+
+        @Override
         public double getMaxValue() {
             return max;
         }
@@ -211,6 +258,11 @@ interface PersonFactor {
         @Override
         public double getResolution(VertexState person, double otherScale) {
             return left.getResolution(person, otherScale) * right.getResolution(person, otherScale);
+        }
+
+        @Override
+        public double getMaxLifetimeValue(VertexState person) {
+            return left.getMaxLifetimeValue(person) * right.getMaxLifetimeValue(person);
         }
 
         @Override

@@ -4,7 +4,6 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Timer;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.List;
 
@@ -44,13 +43,19 @@ record PersonFields(Field state, Timer exitTick, Field branch, Field isolatedUnt
     }
 
     /**
-     * Isolates {@code person} for {@code tickCount} ticks from this one, without shortening a current isolation.
+     * Isolates each row for its element of {@code tickCounts} from this tick, without shortening a current isolation.
      *
-     * @return whether the person was not isolated yet
+     * @return the rows that were not isolated yet
      */
-    boolean extendIsolation(Vertex person, int tickCount) {
-        long endTick = person.getLong(isolatedUntil);
-        person.setLong(isolatedUntil, Math.max(endTick, addTicks(person.getTick(), tickCount)));
-        return endTick <= person.getTick();
+    VertexBlock extendIsolations(VertexBlock block, long[] tickCounts) {
+        long tick = block.getTick();
+        long[] endTicks = block.readLongs(isolatedUntil);
+        long[] flags = Columns.allocate(block);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            flags[row] = (endTicks[row] - tick - 1) >>> (Long.SIZE - 1);
+            endTicks[row] = Math.max(endTicks[row], Math.min(Integer.MAX_VALUE, tick + tickCounts[row]));
+        }
+        block.writeLongs(isolatedUntil, endTicks);
+        return block.selectRows(flags);
     }
 }

@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,22 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
             return values == null
                     ? isInRange(CurrentAge.getDouble(person, attribute))
                     : containsInteger(CurrentAge.getLong(person, attribute));
+        }
+
+        /** Clears the {@code flags} of the rows that do not match. */
+        private void retainMatches(VertexBlock block, long[] flags) {
+            int rowCount = block.getRowCount();
+            if (values != null) {
+                long[] integers = CurrentAge.readLongs(block, attribute);
+                for (int row = 0; row < rowCount; row++) {
+                    flags[row] &= containsInteger(integers[row]) ? 1 : 0;
+                }
+                return;
+            }
+            double[] numbers = CurrentAge.readDoubles(block, attribute);
+            for (int row = 0; row < rowCount; row++) {
+                flags[row] &= (numbers[row] >= min ? 1 : 0) & (numbers[row] <= max ? 1 : 0);
+            }
         }
 
         private boolean isInRange(double value) {
@@ -94,5 +111,14 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
             }
         }
         return true;
+    }
+
+    /** Returns {@link #test} of each row as 1 or 0. */
+    long[] flagMatches(VertexBlock block) {
+        long[] flags = Columns.createConstant(block, 1);
+        for (Condition condition : conditions) {
+            condition.retainMatches(block, flags);
+        }
+        return flags;
     }
 }

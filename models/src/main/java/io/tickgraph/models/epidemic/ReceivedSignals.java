@@ -2,7 +2,6 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.BlockSignals;
 import io.tickgraph.api.SignalType;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
@@ -39,6 +38,19 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
             rows[position] = row;
         }
         return new ReceivedSignals(block.selectRows(signalCounts), signals, starts, rows);
+    }
+
+    /** Returns one signal per row of {@code recipients}, from columns. */
+    static ReceivedSignals wrapColumns(VertexBlock recipients, long[] sourceIds, long[][] words) {
+        int[] starts = new int[recipients.getRowCount() + 1];
+        for (int row = 0; row < starts.length; row++) {
+            starts[row] = row;
+        }
+        return new ReceivedSignals(
+                recipients,
+                new BlockSignals(starts, sourceIds, words),
+                starts,
+                Arrays.copyOf(starts, recipients.getRowCount()));
     }
 
     int getCount() {
@@ -79,19 +91,24 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
             return;
         }
         long[] memberships = restrictions.computeMemberships(recipients, recipients.getTick() - 1, candidateMask);
-        for (int position = 0; position < rows.length; position++) {
-            double factor = factors == null ? 1 : factors[position];
-            for (long mask = memberships[rows[position]] & getWord(position); mask != 0; mask &= mask - 1) {
-                factor *= restrictions.byMembershipBit()[Long.numberOfTrailingZeros(mask)].factor();
+        double[] products = factors == null ? createOnes() : factors;
+        long[] words = signals.words()[0];
+        for (int bits = candidateMask & ~(-1 << restrictions.byMembershipBit().length); bits != 0; bits &= bits - 1) {
+            int bit = Integer.numberOfTrailingZeros(bits);
+            // A branch on the membership could not be predicted.
+            double[] multipliers = {1, restrictions.byMembershipBit()[bit].factor()};
+            for (int position = 0; position < rows.length; position++) {
+                products[position] *= multipliers[(int) ((memberships[rows[position]] & words[position]) >>> bit) & 1];
             }
-            values[position] *= factor;
+        }
+        for (int position = 0; position < rows.length; position++) {
+            values[position] *= products[position];
         }
     }
 
     private double[] computeExtendedFactors(Restrictions restrictions, boolean isTracing) {
         int sendingTick = recipients.getTick() - 1;
-        double[] factors = new double[rows.length];
-        Arrays.fill(factors, 1);
+        double[] factors = createOnes();
         Schedules schedules = restrictions.schedules();
         Schedules.Factors scheduled = schedules == null ? null : schedules.getFactors(sendingTick, isTracing);
         if (scheduled != null && scheduled.personal().length > 0) {
@@ -107,13 +124,9 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
     }
 
     private void applyClosure(Restriction closure, ExposureFormat format, double[] factors) {
-        long[] recipientFlags = recipients.createColumn();
-        for (int row = 0; row < recipients.getRowCount(); row++) {
-            Vertex recipient = recipients.getVertex(row);
-            recipientFlags[row] = closure.affectedPerson(recipient, recipient) ? 1 : 0;
-        }
+        long[] recipientFlags = closure.flagAffected(recipients);
         long[] words = signals.words()[1];
-        double[] multipliers = {1, closure.factor()};
+        double[] layerFactors = closure.layerFactors();
         // Consecutive senders mostly have one profile, and differ only by their compliance.
         boolean dependsOnId = closure.members().complianceStream() != null;
         long lastProfile = -1;
@@ -125,8 +138,14 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
                 senderFlag = closure.affectedPerson(recipients.getVertex(rows[position]), sender) ? 1 : 0;
                 lastProfile = profile;
             }
-            int layerFlag = closure.layers()[ExposureFormat.getLayer(words[position])] ? 1 : 0;
-            factors[position] *= multipliers[layerFlag & (senderFlag | (int) recipientFlags[rows[position]])];
+            int memberFlag = senderFlag | (int) recipientFlags[rows[position]];
+            factors[position] *= layerFactors[2 * ExposureFormat.getLayer(words[position]) + 1 - memberFlag];
         }
+    }
+
+    private double[] createOnes() {
+        double[] ones = new double[rows.length];
+        Arrays.fill(ones, 1);
+        return ones;
     }
 }

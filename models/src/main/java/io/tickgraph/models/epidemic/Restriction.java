@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 
@@ -35,5 +36,10 @@ record Restriction(
     /** Returns whether this scheduled restriction affected {@code person} in the tick before that of {@code view}. */
     boolean affectedPerson(Vertex view, VertexView person) {
         return activity.wasTriggeredFor(view, person) && members.test(person);
+    }
+
+    /** Returns {@link #affectedPerson} of each row as 1 or 0. */
+    long[] flagAffected(VertexBlock block) {
+        return activity.retainTriggeredBefore(block, members.flagMembers(block));
     }
 }

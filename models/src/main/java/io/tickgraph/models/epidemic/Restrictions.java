@@ -6,6 +6,7 @@ import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ record Restrictions(
         @Nullable Schedules schedules,
         double minStrength) {
     static final int ISOLATION_BIT = 1;
+
+    /** No exposure has this word, since its strength would be negative. */
+    static final long NO_WORD = -1;
 
     static Restrictions declareRestrictions(Configuration configuration) {
         Stage stage = configuration.stage();
@@ -173,30 +177,74 @@ record Restrictions(
      * @return false if its strength is 0
      */
     boolean restrictSignal(EdgeSignal signal, int layer, double initialStrength, int contactClass, boolean isTracing) {
-        int ignoredMask = isTracing ? ISOLATION_BIT : 0;
-        int senderMask = Exposure.getMask(signal.getPayload(0));
         double strength = schedules == null
                 ? initialStrength
                 : initialStrength
                         * schedules.getFactors(signal.getTick(), isTracing).byLayer()[layer];
+        long word = encodeRestricted(
+                scheduled.getValue(signal.getTick()),
+                signal,
+                isTracing ? ISOLATION_BIT : 0,
+                signal.getPayload(0),
+                layer,
+                strength,
+                contactClass);
+        if (word == NO_WORD) {
+            return false;
+        }
+        signal.setWord(0, word);
+        if (format.isExtended()) {
+            signal.setWord(
+                    1,
+                    format.encodeSecondWord(
+                            signal.getPayload(0), signal.getPayload(format.getProfileWordIndex()), layer));
+        }
+        return true;
+    }
+
+    /**
+     * Returns the first word of an exposure after the {@code restrictions} of which its sender is a member, or {@link #NO_WORD} if its
+     * strength is 0.
+     *
+     * @param triggers null if all of them are triggered
+     */
+    long encodeRestricted(
+            Restriction[] restrictions,
+            @Nullable TickView triggers,
+            int ignoredMask,
+            long payload,
+            int layer,
+            double initialStrength,
+            int contactClass) {
+        int senderMask = Exposure.getMask(payload);
+        double strength = initialStrength;
         int pendingMask = 0;
-        for (Restriction restriction : scheduled.getValue(signal.getTick())) {
+        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+        for (int index = 0; Integer.compareUnsigned(index, restrictions.length) < 0; index++) {
+            Restriction restriction = restrictions[index];
             if ((restriction.membershipBit() & ignoredMask) == 0
-                    && restriction.activity().isTriggered(signal)) {
+                    && (triggers == null || restriction.activity().isTriggered(triggers))) {
                 // A branch on the layer or the mask could not be predicted.
                 int pendingBit = restriction.layerBits()[layer] & ~senderMask;
                 pendingMask |= pendingBit;
                 strength *= restriction.layerFactors()[2 * layer + Integer.bitCount(pendingBit)];
             }
         }
-        if (!(strength > 0)) {
-            return false;
+        // The mask is NO_WORD unless strength > 0.
+        long bits = Double.doubleToRawLongBits(strength);
+        long mask = ((bits - 1) | (Double.doubleToRawLongBits(Double.POSITIVE_INFINITY) - bits)) >> (Long.SIZE - 1);
+        return Exposure.encodeWord(strength, (float) minStrength, contactClass, pendingMask) | mask;
+    }
+
+    /** Returns the restrictions that {@link #restrictSignal} applies in the tick of {@code view}. */
+    Restriction[] listTriggered(TickView view) {
+        Restriction[] candidates = scheduled.getValue(view.getTick());
+        Restriction[] triggered = new Restriction[candidates.length];
+        int count = 0;
+        for (Restriction restriction : candidates) {
+            triggered[count] = restriction;
+            count += restriction.activity().isTriggered(view) ? 1 : 0;
         }
-        signal.setWord(
-                0, Exposure.encodeWord(strength < minStrength ? minStrength : strength, contactClass, pendingMask));
-        if (format.isExtended()) {
-            signal.setWord(1, format.encodeSecondWord(signal, layer));
-        }
-        return true;
+        return Arrays.copyOf(triggered, count);
     }
 }

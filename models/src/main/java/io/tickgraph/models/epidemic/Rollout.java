@@ -5,6 +5,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 record Rollout(
         Activity activity,
         Dose dose,
+        Eligibility.Exclusion[] exclusions,
         Members members,
         @Nullable Sample recipients,
-        Timing timing) implements Vaccination {
+        Timing timing)
+        implements Vaccination {
     /** Spreads the doses over the active ticks. */
     record Timing(int startTick, int rolloutTicks, long rolloutKey, double probability, RandomStream uptakeStream) {
         int computeEarliestTick(Vertex person) {
@@ -49,6 +52,7 @@ record Rollout(
         return new Rollout(
                 Activity.declareActivity(configuration, entry, TriggerRule.Wake.WHILE_ACTIVE),
                 dose,
+                dose.listExclusions().toArray(Eligibility.Exclusion[]::new),
                 members,
                 count.isPresent()
                         ? configuration
@@ -63,12 +67,19 @@ record Rollout(
     }
 
     @Override
-    public long vaccinatePerson(Vertex person, int state, long change) {
-        boolean isDue = person.getTick() >= timing.computeEarliestTick(person)
+    public long[] flagRecipients(VertexBlock block, long[] states, long[] changes) {
+        long[] flags = Columns.allocate(block);
+        for (int row = 0; row < block.getRowCount(); row++) {
+            flags[row] = isDue(block.getVertex(row), (int) states[row], changes[row]) ? 1 : 0;
+        }
+        return flags;
+    }
+
+    private boolean isDue(Vertex person, int state, long change) {
+        return person.getTick() >= timing.computeEarliestTick(person)
                 && person.drawDouble(timing.uptakeStream) < timing.probability
                 && isCandidate(person, change == StateChange.NONE ? state : StateChange.getState(change), change)
                 && activity.isActiveFor(person);
-        return isDue ? dose.giveDose(person, change) : change;
     }
 
     @Override
@@ -82,7 +93,17 @@ record Rollout(
 
     private boolean isCandidate(Vertex person, int state, long change) {
         return dose.hasEffect(person, change)
-                && dose.isEligible(person, state)
+                && dose.from().get(state)
+                && !isExcluded(person)
                 && (recipients == null ? members.test(person) : person.isInSample(recipients));
+    }
+
+    private boolean isExcluded(Vertex person) {
+        for (Eligibility.Exclusion exclusion : exclusions) {
+            if (exclusion.excludesPerson(person)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -27,6 +27,16 @@ record Schedule(
         @Nullable Series series) {
     private static final int HOURS_PER_DAY = 24;
 
+    /** A peak may precede tick 0. */
+    private static long parsePeakTick(Parameter peak, Calendar calendar) {
+        String text = peak.getKind() == Parameter.Kind.STRING ? peak.asString() : Long.toString(peak.asLong());
+        long tick = TickCalendar.parseTick(text, calendar.dates(), peak::createError);
+        if (TickCalendar.isNumber(text)) {
+            peak.checkTickNumber(tick);
+        }
+        return tick;
+    }
+
     static Schedule parseSchedule(Configuration configuration, Parameter table) {
         Stage stage = configuration.stage();
         if (Stream.of("season", "weekdays", "hours", "series")
@@ -36,7 +46,6 @@ record Schedule(
         Calendar calendar = stage.calendar();
         int firstTick = calendar.parseFirstTick(table.get("start"), 0);
         Parameter season = table.get("season");
-        Parameter peak = season.get("peak");
         Parameter series = table.get("series");
         VertexAttribute groupBy = series.isPresent() && table.get("by").isPresent()
                 ? Attributes.parseGroupAttribute(table.get("by"), stage.attributes())
@@ -50,14 +59,7 @@ record Schedule(
                 stage.layers().parseSet(table.get("layers")),
                 PersonFilter.parseFilter(table.get("where"), stage.attributes()),
                 season.isPresent() ? season.get("amplitude").asDoubleIn(0, 1) : 0,
-                season.isPresent()
-                        ? TickCalendar.parseTick(
-                                peak.getKind() == Parameter.Kind.STRING
-                                        ? peak.asString()
-                                        : Long.toString(peak.asLong()),
-                                calendar.dates(),
-                                peak::createError)
-                        : 0,
+                season.isPresent() ? parsePeakTick(season.get("peak"), calendar) : 0,
                 parseWeekFactors(table, calendar),
                 series.isPresent() ? Series.parseSeries(configuration, series, groupBy) : null);
     }

@@ -29,9 +29,10 @@ record ScheduledEvents(Seeding seeding, TickCache<Vaccination[]> vaccinations, b
     /** Adds the vaccinations of this tick to {@code changes}, the {@link StateChange}s that take precedence. */
     void applyVaccinations(VertexBlock block, long[] states, long[] changes) {
         for (Vaccination vaccination : vaccinations.getValue(block.getTick())) {
-            for (int row = 0; row < block.getRowCount(); row++) {
-                changes[row] = vaccination.vaccinatePerson(block.getVertex(row), (int) states[row], changes[row]);
-            }
+            VertexBlock recipients = block.selectRows(vaccination.flagRecipients(block, states, changes));
+            long[] rowChanges = recipients.gatherColumn(changes);
+            vaccination.dose().giveDoses(recipients, rowChanges);
+            recipients.scatterColumn(rowChanges, changes);
         }
     }
 }

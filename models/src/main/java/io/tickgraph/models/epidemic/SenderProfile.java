@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +22,20 @@ record SenderProfile(@Nullable Digit[] digits, int bitCount) {
 
     /** Holds the index of the last of {@code lowerBounds} that the attribute reaches or, if that is null, its value. */
     record Digit(VertexAttribute attribute, double @Nullable [] lowerBounds, int shift, long mask) {
-        private long encodeValue(VertexView person) {
+        private void addValues(VertexBlock block, long[] profiles) {
+            int rowCount = block.getRowCount();
             if (lowerBounds == null) {
-                return (person.getLong(attribute) & mask) << shift;
+                long[] values = block.readLongs(attribute);
+                for (int row = 0; row < rowCount; row++) {
+                    profiles[row] |= (values[row] & mask) << shift;
+                }
+                return;
             }
-            int index = Arrays.binarySearch(lowerBounds, CurrentAge.getDouble(person, attribute) + 0.0);
-            return (long) (index >= 0 ? index : -index - 2) << shift;
+            double[] values = CurrentAge.readDoubles(block, attribute);
+            for (int row = 0; row < rowCount; row++) {
+                int index = Arrays.binarySearch(lowerBounds, values[row] + 0.0);
+                profiles[row] |= (long) (index >= 0 ? index : -index - 2) << shift;
+            }
         }
 
         private double decodeValue(long profile) {
@@ -101,11 +110,13 @@ record SenderProfile(@Nullable Digit[] digits, int bitCount) {
         return new SenderProfile(digits, bitCount);
     }
 
-    long encodeProfile(VertexView person) {
-        long profile = 0;
+    long[] encodeProfiles(VertexBlock block) {
+        long[] profiles = block.createColumn();
         for (Digit digit : digits) {
-            profile |= digit == null ? 0 : digit.encodeValue(person);
+            if (digit != null) {
+                digit.addValues(block, profiles);
+            }
         }
-        return profile;
+        return profiles;
     }
 }

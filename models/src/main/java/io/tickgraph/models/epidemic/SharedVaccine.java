@@ -1,20 +1,18 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.Field;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
-import io.tickgraph.api.VertexState;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Excludes from a campaign without {@code repeat} the people whom another campaign has given the same {@code vaccine},
  * or at least the same {@code efficacy}.
- *
- * @param field is at least {@code minValue} for those people
  */
-record SharedVaccine(Field field, int minValue) {
+final class SharedVaccine {
+    private SharedVaccine() {}
+
     /** Returns null if no other campaign can have given the vaccine to a member of {@code entry}. */
-    static @Nullable SharedVaccine parseVaccine(Configuration configuration, InterventionEntry entry) {
+    static Eligibility.@Nullable Exclusion parseVaccine(Configuration configuration, InterventionEntry entry) {
         Parameter table = entry.table();
         Parameter vaccine = table.get("vaccine");
         int protection = Dose.parseProtection(table);
@@ -28,13 +26,13 @@ record SharedVaccine(Field field, int minValue) {
             return null;
         }
         if (!vaccine.isPresent()) {
-            return new SharedVaccine(configuration.fields().protection(), protection);
+            return new Eligibility.Exclusion(configuration.fields().protection(), protection);
         }
         if (Variants.parseNames(entry.stage()).contains(vaccine.asString())) {
             throw vaccine.createError("several campaigns give the vaccine '" + vaccine.asString()
                     + "', so it must not have the name of a variant");
         }
-        return new SharedVaccine(Immunity.declareField(configuration, vaccine.asString()), 1);
+        return new Eligibility.Exclusion(Immunity.declareField(configuration, vaccine.asString()), 1);
     }
 
     private static boolean hasOtherCampaign(InterventionEntry entry) {
@@ -49,9 +47,5 @@ record SharedVaccine(Field field, int minValue) {
                         && Dose.parseProtection(other.table()) >= Dose.parseProtection(entry.table())
                         && other.parseTicks().firstTick() <= entry.parseTicks().lastTick()
                         && (hasDemography || other.parseFilter().mayOverlap(entry.parseFilter())));
-    }
-
-    boolean hasReached(VertexState person) {
-        return person.getLong(field) >= minValue;
     }
 }

@@ -1,7 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.EdgeFunction;
-import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.WakeFunction;
@@ -10,37 +8,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The signal types of a stage and of its parent. Every scenario declares {@code tracing}, {@code contact} and
- * {@code exposure}. A type with a larger payload follows once a stage needs it, since a fork can only append types.
+ * The signal types of the per-tick method, for a stage and its parent. Every scenario declares {@code contact} and {@code
+ * exposure}. A type with a larger payload follows once a stage needs it, since a fork can only append types.
  */
-record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySendingTick<SignalType> tracing) {
-    private record TracingFunction(BySendingTick<TracingRules> rules) implements EdgeFunction {
-        @Override
-        public boolean apply(EdgeSignal signal) {
-            return rules.getRules(signal.getTick()).traceEdge(signal);
-        }
-    }
-
+record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed) {
+    /** Also adds the stages to {@code tracingTypes}, in the order on which stored runs depend. */
     static SignalTypes declareTypes(
-            Configuration configuration,
-            TransmissionTable table,
-            InfectionTrial trial,
-            ExposureFunction function,
-            BySendingTick<TracingRules> tracingRules,
-            @Nullable Variants variants) {
-        RecipientBound scale = RecipientBound.createBound(trial, variants);
+            Configuration configuration, Recipients recipients, ExposureFunction function, TracingTypes tracingTypes) {
+        TransmissionTable table = recipients.table();
+        InfectionTrial trial = recipients.trial();
+        RecipientBound scale = RecipientBound.createBound(trial, recipients.variants());
         ModelBuilder builder = configuration.builder();
         WakeFunction bound = HazardBound.computeBound(function, table, trial);
-        var tracingBySize = new HashMap<Integer, SignalType>();
         var detailedBySize = new HashMap<Integer, SignalType>();
-        IntFunction<SignalType> declareTracing = sizeBytes -> tracingBySize.computeIfAbsent(
-                sizeBytes,
-                _ -> builder.addSignalType(sizeBytes == 1 ? "tracing" : "tracing_" + sizeBytes, sizeBytes)
-                        .withEdgeFunction(new TracingFunction(tracingRules))
-                        .buildUncombined(countWords(sizeBytes)));
         IntFunction<SignalType> declareDetailed = sizeBytes -> detailedBySize.computeIfAbsent(sizeBytes, _ -> {
             SignalType.Builder type = builder.addSignalType(
                             sizeBytes == Exposure.PAYLOAD_BYTES ? "exposure" : "exposure_" + sizeBytes, sizeBytes)
@@ -48,9 +30,9 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
                     .deliverToWakingOnly()
                     .wakeWithProbability(trial.stream(), 1)
                     .dropUnlessWoken();
-            return (scale == null ? type : type.scaleWakeBy(scale)).buildUncombined(countWords(sizeBytes));
+            return (scale == null ? type : type.scaleWakeBy(scale))
+                    .buildUncombined(ExposureFormat.countWords(sizeBytes));
         });
-        var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
         // A fork applies its weight_scale and infectivity to the signals that its parent counted.
         double countedStrength = Math.max(
                 function.restrictions().current().minStrength(),
@@ -69,16 +51,11 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
         for (Stage stage : configuration.stage().listLineage()) {
             var format = ExposureFormat.selectFormat(configuration.withStage(stage));
             detailed.add(declareDetailed.apply(format.payloadBytes()));
-            tracing.add(declareTracing.apply(TracingRules.computePayloadBytes(stage, format)));
+            tracingTypes.addStage(stage);
         }
-        int firstTick = configuration.stage().firstTick();
         return new SignalTypes(
                 counted,
-                new BySendingTick<>(firstTick, detailed.getLast(), detailed.get(detailed.size() - 2)),
-                new BySendingTick<>(firstTick, tracing.getLast(), tracing.get(tracing.size() - 2)));
-    }
-
-    private static int countWords(int payloadBytes) {
-        return payloadBytes > Exposure.PAYLOAD_BYTES ? 2 : 1;
+                new BySendingTick<>(
+                        configuration.stage().firstTick(), detailed.getLast(), detailed.get(detailed.size() - 2)));
     }
 }

@@ -74,6 +74,13 @@ record Stage(
      * a fork as in its parent.
      */
     boolean hasFourthVersionIn(int tick) {
-        return (parent != null && tick < firstTick) ? parent.hasFourthVersionIn(tick) : hasFourthVersion();
+        return findVersionIn(tick) > ScenarioHistory.THIRD_VERSION;
+    }
+
+    /** Returns the scenario version of the stage under which {@code tick} runs. */
+    int findVersionIn(int tick) {
+        return parent != null && tick < firstTick
+                ? parent.findVersionIn(tick)
+                : model.getHistory().version();
     }
 }

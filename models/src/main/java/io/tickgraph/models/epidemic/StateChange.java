@@ -28,24 +28,16 @@ final class StateChange {
     }
 
     /** Returns the index of the variant plus one; 0 if the change has none. */
-    static int getVariantNumber(long change) {
-        return (int) change >>> VARIANT_SHIFT;
+    static long getVariantNumber(long change) {
+        return (change & (INFECTION_BIT - 1)) >>> VARIANT_SHIFT;
     }
 
     static VertexBlock selectChanged(VertexBlock block, long[] changes) {
-        long[] conditions = block.createColumn();
-        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            conditions[row] = changes[row] - NONE;
-        }
-        return block.selectRows(conditions);
+        return Columns.selectUnequal(block, changes, NONE);
     }
 
     static VertexBlock selectUnchanged(VertexBlock block, long[] changes) {
-        long[] conditions = block.createColumn();
-        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            conditions[row] = Columns.maskEqual(changes[row], NONE);
-        }
-        return block.selectRows(conditions);
+        return block.selectRows(Columns.flagEqual(block, changes, NONE));
     }
 
     /** Returns the flag of the new state for the rows that have a change, and 0 for the others. */
@@ -59,7 +51,7 @@ final class StateChange {
 
     /** No element of {@code changes} is {@link #NONE}. */
     static long[] getStates(VertexBlock block, long[] changes) {
-        long[] states = block.createColumn();
+        long[] states = Columns.allocate(block);
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
             states[row] = changes[row] & ((1 << VARIANT_SHIFT) - 1);
         }

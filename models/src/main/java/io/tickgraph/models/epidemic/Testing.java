@@ -9,8 +9,8 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.TriggerRule;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.bulk.BulkBlock;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,24 +21,20 @@ import org.jspecify.annotations.Nullable;
  * All {@code testing} interventions.
  *
  * @param resultTick the tick of the pending positive result, or 0
- * @param diagnosed 1 from a positive test until the person is in one of {@code susceptibleStates}
+ * @param diagnosed 1 from a positive test until the person is in a state with one of {@code susceptibleFlags}
  */
 record Testing(
         Campaign[] campaigns,
-        BitSet susceptibleStates,
+        long[] susceptibleFlags,
         Timer resultTick,
         Field diagnosed,
         Counting counting,
         @Nullable Counter tests) {
     private static final String CAPACITY_KEY = "tests_per_day";
 
-    /** {@code positiveProbabilities} is indexed by state. */
+    /** {@code positiveLimits} has {@link Columns#computeDrawLimit} of the probability of a positive result, by state. */
     record Campaign(
-            Activity activity,
-            Selection selection,
-            double[] positiveProbabilities,
-            RandomStream stream,
-            int delayTicks) {}
+            Activity activity, Selection selection, long[] positiveLimits, RandomStream stream, int delayTicks) {}
 
     /** Returns whether the stage or an ancestor tests, since results arrive even if a fork removes the intervention. */
     static boolean isUsedIn(Stage stage) {
@@ -62,7 +58,8 @@ record Testing(
                 .toArray(Campaign[]::new);
         return new Testing(
                 campaigns,
-                Cases.findSusceptibleStates(stage.disease()),
+                Columns.tabulateFlags(
+                        stage.disease().states().size(), Cases.findSusceptibleStates(stage.disease())::get),
                 resultTick,
                 diagnosed,
                 configuration.counting(),
@@ -92,7 +89,7 @@ record Testing(
             throw weightTable.createError("expected 1.." + Quota.MAX_CLASS_COUNT + " distinct positive weights, found "
                     + classWeights.size());
         }
-        int[] classes = Arrays.stream(weights).mapToInt(classWeights::indexOf).toArray();
+        long[] classes = Arrays.stream(weights).mapToLong(classWeights::indexOf).toArray();
         BitSet positiveStates = parsePositiveStates(entry);
         double sensitivity = table.get("sensitivity").asDoubleIn(0, 1, 1);
         double falsePositiveProbability = 1 - table.get("specificity").asDoubleIn(0, 1, 1);
@@ -105,51 +102,65 @@ record Testing(
                         CAPACITY_KEY,
                         classWeights.size(),
                         classWeights,
-                        person -> person.getLong(diagnosed) == 0
-                                        && person.getTimer(resultTick) == 0
-                                        && members.test(person)
-                                ? classes[(int) person.getLong(stateField)]
-                                : Selection.NO_CLASS),
+                        new Eligibility(
+                                stateField,
+                                classes,
+                                List.of(new Eligibility.Exclusion(diagnosed, 1)),
+                                resultTick,
+                                List.of(),
+                                members)),
                 IntStream.range(0, states.size())
                         .mapToDouble(state -> positiveStates.get(state) ? sensitivity : falsePositiveProbability)
+                        .mapToLong(Columns::computeDrawLimit)
                         .toArray(),
                 entry.declareStream(configuration, "result"),
                 table.get("delay").asIntIn(0, Integer.MAX_VALUE, 0));
     }
 
-    /** Sets the {@code conditions} of the rows for which {@link #testPerson} may have an effect. */
+    /** Sets the {@code conditions} of the rows for which {@link #testPeople} may have an effect. */
     void flagAffected(VertexBlock block, long[] conditions) {
         Columns.addConditions(block, block.readTimers(resultTick), conditions);
         Columns.addConditions(block, block.readLongs(diagnosed), conditions);
         for (Campaign campaign : campaigns) {
-            for (int row = 0; row < block.getRowCount(); row++) {
-                conditions[row] |= block.getVertex(row).isSelected(campaign.selection) ? 1 : 0;
-            }
+            Columns.addConditions(block, BulkBlock.of(block).flagSelected(campaign.selection), conditions);
         }
     }
 
-    /** Tests {@code person} if selected, in the {@code state} after this tick. Returns whether a positive result arrives. */
-    boolean testPerson(Vertex person, int state) {
-        int tick = person.getTick();
-        boolean hasResult = tick > 0 && person.getTimer(resultTick) == tick;
-        if (hasResult) {
-            person.setTimer(resultTick, 0);
-        }
-        boolean isPositive = false;
+    /** Tests the selected rows, in their {@code states} after this tick. Returns 1 where a positive result arrives, and otherwise 0. */
+    long[] testPeople(VertexBlock block, long[] states) {
+        int tick = block.getTick();
+        long[] results =
+                tick == 0 ? block.createColumn() : Columns.flagEqual(block, block.readTimers(resultTick), tick);
+        VertexBlock informed = block.selectRows(results);
+        informed.writeTimers(resultTick, informed.createColumn());
+        long[] negatives = Columns.createConstant(block, 1);
         for (Campaign campaign : campaigns) {
-            if (person.isSelected(campaign.selection) && campaign.activity.isActiveFor(person)) {
-                counting.countEvent(person, tests);
-                if (!isPositive && person.drawDouble(campaign.stream) < campaign.positiveProbabilities[state]) {
-                    isPositive = true;
-                    hasResult = campaign.delayTicks == 0;
-                    person.setTimer(resultTick, hasResult ? 0 : PersonFields.addTicks(tick, campaign.delayTicks));
-                    person.setLong(diagnosed, 1);
-                }
-            }
+            long[] flags = campaign.activity.flagSelected(block, campaign.selection);
+            counting.countEvents(block.selectRows(flags), tests);
+            Columns.retainFlags(block, negatives, flags);
+            VertexBlock positive =
+                    block.selectRows(Columns.retainFlags(block, drawPositives(block, campaign, states), flags));
+            boolean isImmediate = campaign.delayTicks == 0;
+            positive.scatterColumn(positive.createColumn(), negatives);
+            positive.scatterColumn(Columns.createConstant(positive, isImmediate ? 1 : 0), results);
+            positive.writeTimers(
+                    resultTick,
+                    Columns.createConstant(
+                            positive, isImmediate ? 0 : PersonFields.addTicks(tick, campaign.delayTicks)));
+            Columns.writeConstant(positive, diagnosed, 1);
         }
-        if (susceptibleStates.get(state) && person.getLong(diagnosed) != 0) {
-            person.setLong(diagnosed, 0);
+        long[] recovered = Columns.lookUp(block, susceptibleFlags, states);
+        Columns.writeConstant(
+                block.selectRows(Columns.retainFlags(block, block.readLongs(diagnosed), recovered)), diagnosed, 0);
+        return results;
+    }
+
+    private static long[] drawPositives(VertexBlock block, Campaign campaign, long[] states) {
+        long[] draws = block.drawLongs(campaign.stream);
+        long[] limits = Columns.lookUp(block, campaign.positiveLimits, states);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            draws[row] = ((draws[row] >>> Columns.UNUSED_DRAW_BITS) - limits[row]) >>> (Long.SIZE - 1);
         }
-        return hasResult;
+        return draws;
     }
 }

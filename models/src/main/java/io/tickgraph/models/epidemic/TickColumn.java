@@ -55,7 +55,9 @@ record TickColumn(InputTable table, int index) {
             }
         }
         double number = row.getNumber(index);
-        return !TickCalendar.isNumber(text) && number == (int) number ? (int) number : convertText(row, text);
+        long tick = !TickCalendar.isNumber(text) && number == (int) number ? (int) number : convertText(row, text);
+        table.source().checkTickNumber(tick);
+        return tick;
     }
 
     private long convertText(InputTable.Row row, String text) {

@@ -3,7 +3,6 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -99,15 +98,17 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         return ruleMasks;
     }
 
-    /** Returns the longest duration for which the rules in {@code ruleMask} make {@code person} isolate; 0 if none. */
-    int findDuration(Vertex person, int ruleMask) {
-        int durationTicks = 0;
-        for (int tracedMask = ruleMask; tracedMask != 0; tracedMask &= tracedMask - 1) {
-            CaseRule rule = rules[Integer.numberOfTrailingZeros(tracedMask)].detection();
-            if (rule.members().test(person)) {
-                durationTicks = Math.max(durationTicks, rule.durationTicks());
+    /** Returns for each row the longest duration for which the rules in its element of {@code ruleMasks} make it isolate; 0 if none. */
+    long[] findDurations(VertexBlock block, long[] ruleMasks) {
+        long[] durations = block.createColumn();
+        for (int index = 0; index < rules.length; index++) {
+            CaseRule rule = rules[index].detection();
+            long[] members = rule.members().flagMembers(block);
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                durations[row] =
+                        Math.max(durations[row], ((ruleMasks[row] >>> index) & members[row]) * rule.durationTicks());
             }
         }
-        return durationTicks;
+        return durations;
     }
 }

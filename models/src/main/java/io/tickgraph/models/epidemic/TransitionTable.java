@@ -1,10 +1,11 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.event.EventTables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class TransitionTable {
     private final Branches[] branchesByState;
     private final long[] branchingFlags;
-    private final int[] firstTransitions;
+    private final long[] severeFlags;
+    private final long[] firstTransitions;
     private final long[] targets;
     private final DwellTable dwells;
-
-    /** The attributes on which the probabilities of branches depend. */
-    private final List<VertexAttribute> attributes;
-
-    /** By state, the index in {@link #attributes} plus one; 0 for constant probabilities. */
-    private final int[] attributeNumbers;
+    private final BranchTable branchTable;
 
     TransitionTable(Branches[] branchesByState) {
         this.branchesByState = branchesByState;
         branchingFlags = Columns.tabulateFlags(branchesByState.length, state -> countBranches(state) > 1);
-        firstTransitions = new int[branchesByState.length];
+        firstTransitions = new long[branchesByState.length];
         var transitions = new ArrayList<Disease.@Nullable Transition>();
         for (int state = 0; state < branchesByState.length; state++) {
             firstTransitions[state] = transitions.size();
@@ -45,13 +42,10 @@ final class TransitionTable {
             dwellTimes[index] = transition == null ? null : transition.dwell();
         }
         dwells = new DwellTable(dwellTimes);
-        attributes = Stream.of(branchesByState)
-                .flatMap(branches -> Stream.ofNullable(branches.strata().attribute()))
-                .distinct()
-                .toList();
-        attributeNumbers = Stream.of(branchesByState)
-                .mapToInt(branches -> attributes.indexOf(branches.strata().attribute()) + 1)
-                .toArray();
+        branchTable = new BranchTable(branchesByState);
+        severeFlags = Columns.tabulateFlags(
+                branchesByState.length,
+                state -> Stream.of(branchesByState[state].transitions()).anyMatch(Disease.Transition::isSevere));
     }
 
     boolean hasBranches() {
@@ -62,31 +56,51 @@ final class TransitionTable {
         return branchesByState[state].transitions().length;
     }
 
+    /** Requires a state with a transition. */
+    int getFirstTarget(int state) {
+        return (int) targets[(int) firstTransitions[state]];
+    }
+
+    /** Returns whether everyone who enters {@code state} has the same distribution of dwell times, or never leaves. */
+    boolean hasOneDistribution(int state) {
+        return countBranches(state) <= 1 && !dwells.isStratified((int) firstTransitions[state]);
+    }
+
+    /** Returns a sampler for the states that {@link #hasOneDistribution} accepts. */
+    EventTables.ExitSampler createSampler() {
+        int[] indexes = Arrays.stream(firstTransitions)
+                .mapToInt(transition -> dwells.getFirstDistribution((int) transition))
+                .toArray();
+        boolean isIdentity = IntStream.range(0, indexes.length).allMatch(state -> indexes[state] == state);
+        return (tick, states, draws, count, exitTicks) -> dwells.sampleExitTicks(
+                tick,
+                isIdentity
+                        ? states
+                        : Arrays.stream(states, 0, count)
+                                .map(state -> indexes[(int) state])
+                                .toArray(),
+                draws,
+                count,
+                exitTicks);
+    }
+
     VertexBlock selectBranching(VertexBlock block, long[] states) {
         return Columns.selectFlagged(block, branchingFlags, states);
     }
 
-    /** Overwrites {@code draws} with the branches, and returns it. {@code severities} is null if all are 1. */
-    long[] selectBranches(VertexBlock block, long[] states, long[] draws, double @Nullable [] severities) {
-        double[][] attributeColumns = new double[attributes.size() + 1][];
-        attributeColumns[0] = block.createDoubleColumn();
-        for (int index = 0; index < attributes.size(); index++) {
-            attributeColumns[index + 1] = CurrentAge.readDoubles(block, attributes.get(index));
-        }
-        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            int state = (int) states[row];
-            draws[row] = branchesByState[state].selectBranch(
-                    attributeColumns[attributeNumbers[state]][row],
-                    RandomStream.toUnitInterval(draws[row]),
-                    severities == null ? 1 : severities[row]);
-        }
-        return draws;
+    VertexBlock selectSevere(VertexBlock block, long[] states) {
+        return Columns.selectFlagged(block, severeFlags, states);
+    }
+
+    BranchTable getBranchTable() {
+        return branchTable;
     }
 
     /** Overwrites {@code branches} with the indexes of the transitions, and returns it. */
     long[] findTransitions(VertexBlock block, long[] states, long[] branches) {
+        long[] offsets = Columns.lookUp(block, firstTransitions, states);
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            branches[row] += firstTransitions[(int) states[row]];
+            branches[row] += offsets[row];
         }
         return branches;
     }

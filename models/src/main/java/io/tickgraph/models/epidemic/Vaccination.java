@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 
 /** Decides whom one vaccination intervention reaches, and when. */
 sealed interface Vaccination permits DailyDoses, Rollout {
@@ -22,8 +23,10 @@ sealed interface Vaccination permits DailyDoses, Rollout {
 
     Activity activity();
 
-    /** Vaccinates {@code person} if due. Returns {@code change}, or this campaign's change if there was none. */
-    long vaccinatePerson(Vertex person, int state, long change);
+    Dose dose();
+
+    /** Returns 1 for each row whose dose is due, and 0 for the others. */
+    long[] flagRecipients(VertexBlock block, long[] states, long[] changes);
 
     /**
      * Returns a lower bound on the next tick in which the campaign's trigger must wake {@code person}, if the person's

@@ -25,7 +25,6 @@ record Variants(
         Immunity[] immunities,
         long[] infectedFlags,
         long[] susceptibleFlags,
-        boolean hasSevereTransitions,
         Counting counting) {
     private static final int MAX_VARIANT_COUNT = 1 << ExposureFormat.VARIANT_BITS;
 
@@ -100,7 +99,6 @@ record Variants(
                 immunities,
                 Columns.tabulateFlags(stateCount, Cases.findInfectedStates(stage.disease())::get),
                 Columns.tabulateFlags(stateCount, Cases.findSusceptibleStates(stage.disease())::get),
-                hasSevereTransitions,
                 configuration.counting());
     }
 
@@ -124,17 +122,19 @@ record Variants(
 
     /** Multiplies {@code rates}, by position, by the share of each signal's hazard that immunity leaves. */
     void applyImmunity(ReceivedSignals signals, double[] rates) {
-        double[] protections = new double[rates.length];
+        int tick = signals.recipients().getTick();
+        long[] protections = new long[rates.length];
         for (Immunity immunity : immunities) {
-            double[] shares = immunity.readShares(signals.recipients());
+            long[] acquisitionValues = signals.recipients().readLongs(immunity.acquisition());
             for (int position = 0; position < rates.length; position++) {
-                protections[position] = Math.max(
-                        protections[position],
-                        immunity.againstInfection()[signals.getVariant(position)] * shares[signals.getRow(position)]);
+                double protection = immunity.againstInfection()[signals.getVariant(position)]
+                        * immunity.getShare(acquisitionValues[signals.getRow(position)], tick);
+                // Values that are not negative are ordered like their bits, whose maximum costs less.
+                protections[position] = Math.max(protections[position], Double.doubleToRawLongBits(protection));
             }
         }
         for (int position = 0; position < rates.length; position++) {
-            rates[position] *= 1 - protections[position];
+            rates[position] *= 1 - Double.longBitsToDouble(protections[position]);
         }
     }
 
@@ -149,11 +149,8 @@ record Variants(
         return 1 - protection;
     }
 
-    /** Returns the multipliers of the severe transitions; null if there is no such transition. */
-    double @Nullable [] computeSeverities(VertexBlock block) {
-        if (!hasSevereTransitions) {
-            return null;
-        }
+    /** Returns the multipliers of the severe transitions. */
+    double[] computeSeverities(VertexBlock block) {
         long[] indexes = readVariants(block);
         double[] severities = block.createDoubleColumn();
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
@@ -169,21 +166,21 @@ record Variants(
             return;
         }
         long[] previousNumbers = block.readLongs(variantField);
-        long[] numbers = block.createColumn();
+        long[] infected = Columns.lookUp(block, infectedFlags, states);
+        long[] numbers = Columns.allocate(block);
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
             long number = StateChange.getVariantNumber(changes[row]);
             // An infection without a variant gets the first.
-            numbers[row] =
-                    number | (infectedFlags[(int) states[row]] & Columns.maskEqual(number | previousNumbers[row], 0));
+            numbers[row] = number | (infected[row] & ((number | previousNumbers[row]) - 1) >> (Long.SIZE - 1));
         }
         VertexBlock beginning = block.selectRows(numbers);
         long[] rowNumbers = beginning.gatherColumn(numbers);
-        long[] rowStates = beginning.gatherColumn(states);
         replaceVariants(beginning, variantField, rowNumbers);
-        for (int row = 0; row < beginning.getRowCount(); row++) {
-            if (infectedFlags[(int) rowStates[row]] != 0) {
-                counting.countEvent(beginning.getVertex(row), all[(int) rowNumbers[row] - 1].infections);
-            }
+        long[] rowInfected = beginning.gatherColumn(infected);
+        for (int index = 0; index < all.length; index++) {
+            long[] flags =
+                    Columns.retainFlags(beginning, rowInfected, Columns.flagEqual(beginning, rowNumbers, index + 1L));
+            counting.countEvents(beginning.selectRows(flags), all[index].infections);
         }
         endInfections(Columns.selectFlagged(block, susceptibleFlags, states));
     }
@@ -198,12 +195,8 @@ record Variants(
     private void replaceVariants(VertexBlock block, Field field, long[] numbers) {
         long[] previousNumbers = block.readLongs(field);
         for (int index = 0; index < all.length; index++) {
-            long[] conditions = block.createColumn();
-            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-                conditions[row] = Columns.maskEqual(previousNumbers[row], index + 1L);
-            }
-            VertexBlock immunized = block.selectRows(conditions);
-            immunized.writeLongs(all[index].acquisition, Columns.createConstant(immunized, block.getTick() + 1L));
+            VertexBlock immunized = block.selectRows(Columns.flagEqual(block, previousNumbers, index + 1L));
+            Columns.writeConstant(immunized, all[index].acquisition, block.getTick() + 1L);
         }
         block.writeLongs(field, numbers);
     }

@@ -126,7 +126,7 @@ final class ClusterCapacity {
 
     long measureOutputBytes(RunRecord run) {
         return getCopyCount(run)
-                * run.archive().outputParts().stream()
+                * run.artifacts().outputParts().stream()
                         .mapToLong(part -> part.blob().sizeBytes())
                         .sum();
     }
@@ -197,7 +197,7 @@ final class ClusterCapacity {
                 && Arrays.stream(usableBytes)
                                 .map(freeBytes -> freeBytes / smallestBytes)
                                 .sum()
-                        >= spec.getShardCount() * (spec.verifiesAll() ? 2L : 1L);
+                        >= spec.getShardCount() * (spec.getPolicy().requiresTwoMachines() ? 2L : 1L);
     }
 
     static String formatSize(long sizeBytes) {

@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -58,6 +59,7 @@ public final class RunTimers {
             }
             run.submission()
                     .recomputation()
+                    .filter(purpose -> purpose.goal() != Submission.Goal.RECOVERY)
                     .ifPresent(purpose -> snapshotDeadlinesByRun.put(purpose.targetRunId(), nowNanos + DOWNLOAD_NANOS));
         }
         snapshotDeadlinesByRun.values().removeIf(deadlineNanos -> nowNanos - deadlineNanos > 0);

@@ -1,6 +1,6 @@
 package io.tickgraph.protocol.admission;
 
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
@@ -102,7 +102,7 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
     }
 
     private Optional<Candidate> findFinalCandidate(RunRecord run, long minSizeBytes) {
-        return run.archive()
+        return run.artifacts()
                 .findSnapshot(run.getSpec().finalTick())
                 .filter(snapshot -> snapshot.sumSizeBytes() >= minSizeBytes
                         && !run.getSpec().snapshotTicks().contains(snapshot.getTick())
@@ -123,7 +123,7 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
     }
 
     private long sumAutomaticBytes(RunRecord run) {
-        List<Archive.Snapshot> retained = listRetainedBackups(run);
+        List<Artifacts.Snapshot> retained = listRetainedBackups(run);
         return run.listAutomaticSnapshots().stream()
                 .filter(snapshot -> !retained.contains(snapshot))
                 .mapToLong(snapshot -> createCandidate(run, snapshot, estimateReachableCopyCount(run))
@@ -138,11 +138,11 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
         return run.submission().replicaCount() * (capacity.machines.size() / poolSize);
     }
 
-    private static List<Archive.Snapshot> listRetainedBackups(RunRecord run) {
-        return run.lifecycle().isRetired() ? List.of() : run.archive().listBackups();
+    private static List<Artifacts.Snapshot> listRetainedBackups(RunRecord run) {
+        return run.lifecycle().isRetired() ? List.of() : run.artifacts().listBackups();
     }
 
-    private static Candidate createCandidate(RunRecord run, Archive.Snapshot snapshot, double copyCount) {
+    private static Candidate createCandidate(RunRecord run, Artifacts.Snapshot snapshot, double copyCount) {
         return new Candidate(
                 new Command.DropSnapshot(run.id(), snapshot.getTick()), (long) (snapshot.sumSizeBytes() * copyCount));
     }

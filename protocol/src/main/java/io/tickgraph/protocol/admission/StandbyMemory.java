@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,46 +20,61 @@ import java.util.stream.Collectors;
 public final class StandbyMemory {
     private StandbyMemory() {}
 
-    /** The memory that a run could have on one machine, and on the largest worker there. */
-    private record FreeMemory(long machineBytes, long workerBytes) {}
+    /** The memory that the primaries leave on one machine, and on the largest worker there. */
+    private record FreeMemory(long machineBytes, long workerBytes, long primaryBytes) {}
 
-    /** Returns false if {@code workers} cannot hold {@code run} beside the primaries of the other runs, however it is placed. */
-    public static boolean mayEndShortage(ClusterState state, RunRecord run, Collection<WorkerView> workers) {
-        Map<String, Long> primaryBytesByWorker = sumPrimaries(state, other -> other.id() != run.id());
-        List<FreeMemory> machines =
-                workers.stream()
-                        .collect(Collectors.groupingBy(
-                                worker -> worker.identity().machine()))
-                        .values()
-                        .stream()
-                        .map(siblings -> computeFreeMemory(siblings, primaryBytesByWorker))
-                        .toList();
-        long largestShardBytes =
-                Arrays.stream(run.getSpec().memoryBytes()).max().orElse(0);
-        return machines.stream().anyMatch(machine -> machine.workerBytes() >= largestShardBytes)
-                && ClusterCapacity.hasExecutorCapacity(
-                        run.getSpec(), machines.stream().mapToLong(FreeMemory::machineBytes));
+    /**
+     * Returns the machines of {@code workers} that could hold a shard of {@code run} beside the primaries of the other runs.
+     * Returns none if together they cannot hold the run, however it is placed.
+     */
+    public static Set<String> findUsableMachines(ClusterState state, RunRecord run, Collection<WorkerView> workers) {
+        Map<String, FreeMemory> memoryByMachine =
+                mapFreeMemory(workers, sumPrimaries(state, other -> other.id() != run.id()));
+        LongSummaryStatistics shardBytes =
+                Arrays.stream(run.getSpec().memoryBytes()).summaryStatistics();
+        boolean mayFit =
+                memoryByMachine.values().stream().anyMatch(memory -> memory.workerBytes() >= shardBytes.getMax())
+                        && ClusterCapacity.hasExecutorCapacity(
+                                run.getSpec(), memoryByMachine.values().stream().mapToLong(FreeMemory::machineBytes));
+        return memoryByMachine.entrySet().stream()
+                .filter(entry -> mayFit && entry.getValue().workerBytes() >= shardBytes.getMin())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /**
-     * Returns the workers of the executing runs that prefer standbys, if one of them cannot hold a standby beside each primary
+     * Returns the machines of the executing runs that prefer standbys, if one of them cannot hold a standby beside each primary
      * of all runs. A run that its user has paused leaves them the memory of its own standbys.
      */
-    public static Set<String> findContendedWorkers(ClusterState state, Collection<WorkerView> workers) {
+    public static Set<String> findContendedMachines(ClusterState state, Collection<WorkerView> workers) {
         Set<String> names = state.getLiveRuns().stream()
                 .filter(run -> run.lifecycle().getState() == RunState.RUNNING
-                        && run.getSpec().prefersStandbys())
+                        && run.getSpec().getPolicy().allowsDeferral())
                 .flatMap(run -> run.activity().workerNames().stream())
                 .collect(Collectors.toSet());
-        Map<String, Long> primaryBytesByWorker = sumPrimaries(state, _ -> true);
-        boolean isContended = workers.stream()
+        List<WorkerView> usedWorkers = workers.stream()
                 .filter(worker -> names.contains(worker.identity().name()))
+                .toList();
+        Set<String> machines =
+                usedWorkers.stream().map(worker -> worker.identity().machine()).collect(Collectors.toSet());
+        Map<String, Long> primaryBytesByWorker = sumPrimaries(state, _ -> true);
+        boolean hasFullWorker = usedWorkers.stream()
                 .anyMatch(worker ->
                         2 * primaryBytesByWorker.getOrDefault(worker.identity().name(), 0L)
-                                > Math.min(
-                                        worker.capacity().memoryLimitBytes(),
-                                        worker.capacity().machineMemoryBytes()));
-        return isContended ? names : Set.of();
+                                > worker.capacity().memoryLimitBytes());
+        boolean hasFullMachine = mapFreeMemory(workers, primaryBytesByWorker).entrySet().stream()
+                .anyMatch(entry -> machines.contains(entry.getKey())
+                        && entry.getValue().primaryBytes() > entry.getValue().machineBytes());
+        return hasFullWorker || hasFullMachine ? machines : Set.of();
+    }
+
+    private static Map<String, FreeMemory> mapFreeMemory(
+            Collection<WorkerView> workers, Map<String, Long> primaryBytesByWorker) {
+        return workers.stream()
+                .collect(Collectors.groupingBy(
+                        worker -> worker.identity().machine(),
+                        Collectors.collectingAndThen(
+                                Collectors.toList(), siblings -> computeFreeMemory(siblings, primaryBytesByWorker))));
     }
 
     private static Map<String, Long> sumPrimaries(ClusterState state, Predicate<RunRecord> isCounted) {
@@ -91,6 +107,6 @@ public final class StandbyMemory {
             maxWorkerBytes = Math.max(maxWorkerBytes, workerBytes);
         }
         long machineBytes = Math.min(freeBytes, machineLimitBytes - primaryBytes);
-        return new FreeMemory(machineBytes, Math.min(machineBytes, maxWorkerBytes));
+        return new FreeMemory(machineBytes, Math.min(machineBytes, maxWorkerBytes), primaryBytes);
     }
 }

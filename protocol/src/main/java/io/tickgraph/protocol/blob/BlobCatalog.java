@@ -59,9 +59,14 @@ public final class BlobCatalog implements BlobLocations {
         environment.schedule(0, this::reconcileHolders);
     }
 
-    /** Returns the number of blobs of which a process has reported a copy. */
-    public int countBlobs() {
-        return index.countBlobs();
+    /** Returns the heap that this catalog and the lists of referenced blobs take. */
+    public long estimateHeapBytes() {
+        return index.estimateHeapBytes();
+    }
+
+    /** Returns the size of all copies on live workers. */
+    public long sumWorkerBytes() {
+        return index.getWorkers().stream().mapToLong(worker -> worker.heldBytes).sum();
     }
 
     /** Handles {@code message}, or ignores it if it is addressed to a {@link BlobNode}. */
@@ -125,7 +130,7 @@ public final class BlobCatalog implements BlobLocations {
         index.refreshLiveness();
         return index.streamUnreadableCopies()
                 .filter(held -> held.holder().identity.name().equals(name))
-                .map(held -> held.copy().blob())
+                .map(held -> held.blob())
                 .collect(Collectors.toSet());
     }
 

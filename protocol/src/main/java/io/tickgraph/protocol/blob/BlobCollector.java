@@ -70,10 +70,10 @@ final class BlobCollector {
         Stream<HeldCopy> readableCopies = index.getUnsettledBlobs().stream()
                 .filter(blob -> !index.isReferenced(blob))
                 .flatMap(blob -> index.getCopies(blob).stream());
-        Stream<HeldCopy> unreadableCopies = index.streamUnreadableCopies()
-                .filter(held -> !index.isReferenced(held.copy().blob()));
+        Stream<HeldCopy> unreadableCopies =
+                index.streamUnreadableCopies().filter(held -> !index.isReferenced(held.blob()));
         sendDeletes(Stream.concat(readableCopies, unreadableCopies)
-                .filter(held -> !held.copy().required() && isExpired(held, readNanos, hasClaimEnded))
+                .filter(held -> !held.required() && isExpired(held, readNanos, hasClaimEnded))
                 .toList());
     }
 
@@ -97,13 +97,7 @@ final class BlobCollector {
         }
         isTrimming = true;
         replicator.startJob(
-                surplusCopies.stream()
-                        .map(held -> held.copy().blob())
-                        .distinct()
-                        .toList(),
-                _ -> true,
-                false,
-                confirmed -> {
+                surplusCopies.stream().map(held -> held.blob()).distinct().toList(), _ -> true, false, confirmed -> {
                     isTrimming = false;
                     if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
                         sendDeletes(surplusCopies);
@@ -113,11 +107,11 @@ final class BlobCollector {
 
     private boolean isExpired(HeldCopy held, long readNanos, Predicate<BlobClaim> hasClaimEnded) {
         long ageNanos = readNanos - held.versionNanos();
-        Long referencedNanos = lastReferencedNanos.get(held.copy().blob());
-        if (referencedNanos != null && !held.copy().confirmed()) {
+        Long referencedNanos = lastReferencedNanos.get(held.blob());
+        if (referencedNanos != null && !held.confirmed()) {
             return true;
         }
-        boolean isReleased = hasClaimEnded.test(held.copy().claim())
+        boolean isReleased = hasClaimEnded.test(held.getClaim())
                 || (referencedNanos != null && referencedNanos - held.versionNanos() > 0);
         return ageNanos > (isReleased ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
     }
@@ -133,7 +127,7 @@ final class BlobCollector {
                 .filter(held -> held.holder().isActiveWorker())
                 .toList();
         List<String> requiringMachines = workerCopies.stream()
-                .filter(held -> held.copy().required())
+                .filter(held -> held.required())
                 .map(held -> held.holder().getMachine())
                 .toList();
         int retainedCount = requiringMachines.size()
@@ -161,12 +155,11 @@ final class BlobCollector {
                         .filter(held -> !held.holder().getRack().equals(rack))
                         .min(Comparator.comparing(
                                         (HeldCopy held) -> held.holder().isUnderDiskPressure())
-                                .thenComparingLong(held ->
-                                        held.holder().computeRank(held.copy().blob()))));
+                                .thenComparingLong(held -> held.holder().computeRank(held.blob()))));
     }
 
     private boolean isBackup(HeldCopy held) {
-        BlobRef blob = held.copy().blob();
+        BlobRef blob = held.blob();
         return index.getCopies(blob).stream()
                 .map(HeldCopy::holder)
                 .filter(holder -> holder.isLive && !holder.isWorker && !holder.isUnderDiskPressure())
@@ -175,9 +168,9 @@ final class BlobCollector {
     }
 
     private boolean isIdle(HeldCopy held) {
-        return !held.copy().required()
+        return !held.required()
                 && (held.holder().isUnderDiskPressure()
-                        || (index.isReferenced(held.copy().blob())
+                        || (index.isReferenced(held.blob())
                                 && environment.getNanos() - held.changeNanos() > SURPLUS_RETENTION_NANOS));
     }
 
@@ -187,7 +180,7 @@ final class BlobCollector {
             if (held.holder().isLive) {
                 copiesByHolder
                         .computeIfAbsent(held.holder().identity, _ -> new ArrayList<>())
-                        .add(held.copy());
+                        .add(held.toCopy());
             }
         }
         copiesByHolder.forEach((holder, heldCopies) -> environment.send(

@@ -97,8 +97,8 @@ final class BlobFetch {
         }
         sourceAddress = sources.selectSource(
                         nowNanos,
-                        address -> monitor.pollAvailability(address)
-                                && (monitor.hasSpareCapacity(address) || !isSourceInUse.test(address)))
+                        monitor::pollAvailability,
+                        address -> monitor.hasSpareCapacity(address) || !isSourceInUse.test(address))
                 .orElse(null);
         windowChunks = 1;
         requestedBytes = assembler.getContiguousBytes();

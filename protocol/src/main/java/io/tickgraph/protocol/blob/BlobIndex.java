@@ -8,13 +8,15 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The inventories that a catalog has received, joined with the liveness of their holders. */
@@ -23,13 +25,15 @@ final class BlobIndex {
     private static final long HOLDER_EXPIRY_NANOS = MINUTES.toNanos(5);
     private static final int MAX_WORKER_SOURCES = 6;
 
+    /** {@code CatalogHeapTest} compares these with the live heap. */
+    private static final long HEAP_BYTES_PER_BLOB = 300;
+
+    private static final long HEAP_BYTES_PER_COPY = 70;
+
     private final Environment environment;
     private final LiveNodes liveNodes;
     private final Map<NodeIdentity, Holder> holders = new LinkedHashMap<>();
-    private final Map<BlobRef, List<HeldCopy>> copiesByBlob = new LinkedHashMap<>();
-    /** The number of times that each referenced blob occurs in {@link #referencedGroups}. */
-    private final Map<BlobRef, Integer> referenceCounts = new HashMap<>();
-
+    private final Map<BlobRef, Entry> entries = new LinkedHashMap<>();
     private final Set<BlobRef> unsettledBlobs = new LinkedHashSet<>();
     private Set<List<BlobRef>> referencedGroups = Set.of();
     private List<NodeIdentity> workerIdentities = List.of();
@@ -42,6 +46,19 @@ final class BlobIndex {
     private long machineCountSinceNanos;
     private long livenessVersion;
     private long inventoryVersion;
+
+    /** A blob with a copy or a reference. There are millions, so each has one instance of its {@link BlobRef}. */
+    private static final class Entry {
+        BlobRef blob;
+        List<HeldCopy> copies = List.of();
+
+        /** The number of times that the blob occurs in {@link #referencedGroups}. */
+        int referenceCount;
+
+        Entry(BlobRef blob) {
+            this.blob = blob;
+        }
+    }
 
     BlobIndex(Environment environment, LiveNodes liveNodes) {
         this.environment = environment;
@@ -77,12 +94,17 @@ final class BlobIndex {
                 .flatMap(holder -> holder.unreadableCopies.values().stream());
     }
 
-    int countBlobs() {
-        return copiesByBlob.size();
+    long estimateHeapBytes() {
+        return entries.size() * HEAP_BYTES_PER_BLOB
+                + holders.values().stream()
+                                .mapToLong(holder -> holder.copyCount)
+                                .sum()
+                        * HEAP_BYTES_PER_COPY;
     }
 
     boolean isReferenced(BlobRef blob) {
-        return referenceCounts.containsKey(blob);
+        Entry entry = entries.get(blob);
+        return entry != null && entry.referenceCount > 0;
     }
 
     /** Replaces the referenced lists of blobs, and returns the blobs that have lost their last reference. */
@@ -97,7 +119,34 @@ final class BlobIndex {
 
     /** Returns the known copies of {@code blob}, including those of holders that are not live. */
     List<HeldCopy> getCopies(BlobRef blob) {
-        return copiesByBlob.getOrDefault(blob, List.of());
+        Entry entry = entries.get(blob);
+        return entry == null ? List.of() : entry.copies;
+    }
+
+    boolean hasCopy(Holder holder, BlobRef blob) {
+        return findCopy(holder, blob).isPresent();
+    }
+
+    private Optional<HeldCopy> findCopy(Holder holder, BlobRef blob) {
+        return getCopies(blob).stream()
+                .filter(held -> held.holder().equals(holder))
+                .findFirst();
+    }
+
+    /** Scans all blobs unless {@code selected} have no copy. A map in each holder would take a third of the heap. */
+    private List<BlobRef> listBlobs(Set<Holder> selected) {
+        var blobs = new ArrayList<BlobRef>();
+        if (selected.stream().anyMatch(holder -> holder.copyCount > 0)) {
+            for (Entry entry : entries.values()) {
+                for (HeldCopy held : entry.copies) {
+                    if (selected.contains(held.holder())) {
+                        blobs.add(entry.blob);
+                        break;
+                    }
+                }
+            }
+        }
+        return blobs;
     }
 
     /** Counts the machines with a holder of {@code blob} that passes {@code filter}, up to {@link #REPLICA_COUNT}. */
@@ -185,12 +234,13 @@ final class BlobIndex {
                 .filter(Holder::isActiveWorker)
                 .toList();
         coordinators = markLive(coordinatorIdentities, false);
-        holders.values().stream()
-                .filter(holder -> holder.isActiveWorker() != previousWorkers.contains(holder))
-                .forEach(holder -> holder.copies.keySet().forEach(this::classifyBlob));
+        listBlobs(holders.values().stream()
+                        .filter(holder -> holder.isActiveWorker() != previousWorkers.contains(holder))
+                        .collect(Collectors.toSet()))
+                .forEach(this::classifyBlob);
         if (hasSeveralRacks != (countRacks(workers.stream()) > 1)) {
             hasSeveralRacks = !hasSeveralRacks;
-            copiesByBlob.keySet().forEach(this::classifyBlob);
+            entries.keySet().forEach(this::classifyBlob);
         }
         long currentMachineCount =
                 workers.stream().map(Holder::getMachine).distinct().count();
@@ -204,14 +254,21 @@ final class BlobIndex {
     /** Requests the missing inventories, and drops those of processes that have long been absent. */
     void reconcileHolders() {
         refreshLiveness();
-        for (Holder holder : List.copyOf(holders.values())) {
+        var expired = new HashSet<Holder>();
+        for (Holder holder : holders.values()) {
             if (holder.isLive && holder.sequence == 0) {
                 environment.send(holder.identity.address(), new BlobMessage.InventoryRequest());
             } else if (!holder.isLive && environment.getNanos() - holder.lastLiveNanos > HOLDER_EXPIRY_NANOS) {
-                List.copyOf(holder.copies.keySet()).forEach(blob -> removeCopy(holder, blob));
-                holders.remove(holder.identity);
+                expired.add(holder);
             }
         }
+        for (BlobRef blob : listBlobs(expired)) {
+            getCopies(blob).stream()
+                    .map(HeldCopy::holder)
+                    .filter(expired::contains)
+                    .forEach(holder -> removeCopy(holder, blob));
+        }
+        holders.values().removeIf(expired::contains);
     }
 
     void handleInventory(String senderAddress, BlobMessage.Inventory inventory) {
@@ -221,8 +278,8 @@ final class BlobIndex {
             return;
         }
         if (inventory.sequence() > holder.sequence) {
-            Set<BlobRef> removed =
-                    new LinkedHashSet<>(inventory.baseSequence() == 0 ? holder.copies.keySet() : inventory.removed());
+            Set<BlobRef> removed = new LinkedHashSet<>(
+                    inventory.baseSequence() == 0 ? listBlobs(Set.of(holder)) : inventory.removed());
             for (BlobMessage.Copy copy : inventory.copies()) {
                 removed.remove(copy.blob());
                 putCopy(holder, copy);
@@ -264,27 +321,31 @@ final class BlobIndex {
     }
 
     private void putCopy(Holder holder, BlobMessage.Copy copy) {
-        HeldCopy previous = holder.copies.get(copy.blob());
         long nowNanos = environment.getNanos();
-        long versionNanos =
-                previous != null && previous.copy().version() == copy.version() ? previous.versionNanos() : nowNanos;
+        long versionNanos = findCopy(holder, copy.blob())
+                .filter(previous -> previous.version() == copy.version())
+                .map(HeldCopy::versionNanos)
+                .orElse(nowNanos);
         removeCopy(holder, copy.blob());
-        var held = new HeldCopy(holder, copy, versionNanos, nowNanos);
-        holder.copies.put(copy.blob(), held);
+        Entry entry = entries.computeIfAbsent(copy.blob(), Entry::new);
+        entry.copies = Stream.concat(
+                        entry.copies.stream(),
+                        Stream.of(new HeldCopy(holder, copy, versionNanos, nowNanos).withBlob(entry.blob)))
+                .toList();
+        holder.copyCount++;
         holder.heldBytes += copy.blob().sizeBytes();
-        copiesByBlob
-                .computeIfAbsent(copy.blob(), _ -> new ArrayList<>(REPLICA_COUNT + 1))
-                .add(held);
-        classifyBlob(copy.blob());
+        updateEntry(entry);
     }
 
     private void removeCopy(Holder holder, BlobRef blob) {
-        HeldCopy held = holder.copies.remove(blob);
-        if (held != null) {
+        Entry entry = entries.get(blob);
+        if (entry != null && hasCopy(holder, blob)) {
+            entry.copies = entry.copies.stream()
+                    .filter(held -> !held.holder().equals(holder))
+                    .toList();
+            holder.copyCount--;
             holder.heldBytes -= blob.sizeBytes();
-            getCopies(blob).remove(held);
-            copiesByBlob.remove(blob, List.<HeldCopy>of());
-            classifyBlob(blob);
+            updateEntry(entry);
         }
     }
 
@@ -295,10 +356,26 @@ final class BlobIndex {
                 .toList();
     }
 
+    /** The first reference replaces the instance from an inventory, since its list keeps {@code blob} on the heap anyway. */
     private void changeReferenceCount(BlobRef blob, int delta) {
-        referenceCounts.merge(blob, delta, Integer::sum);
-        referenceCounts.remove(blob, 0);
-        classifyBlob(blob);
+        Entry entry = entries.computeIfAbsent(blob, Entry::new);
+        if (entry.referenceCount == 0) {
+            entry.blob = blob;
+            entry.copies =
+                    entry.copies.stream().map(held -> held.withBlob(blob)).toList();
+            unsettledBlobs.remove(blob);
+            entries.remove(blob);
+            entries.put(blob, entry);
+        }
+        entry.referenceCount += delta;
+        updateEntry(entry);
+    }
+
+    private void updateEntry(Entry entry) {
+        if (entry.referenceCount == 0 && entry.copies.isEmpty()) {
+            entries.remove(entry.blob);
+        }
+        classifyBlob(entry.blob);
     }
 
     private void classifyBlob(BlobRef blob) {

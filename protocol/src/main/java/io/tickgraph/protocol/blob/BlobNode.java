@@ -48,6 +48,7 @@ public final class BlobNode implements LocalBlobs {
     private long highestStateSequence = Long.MIN_VALUE;
     private boolean isReady;
     private Optional<TransferScheduler> transfers = Optional.empty();
+    private Consumer<BlobRef> clientBlobListener = _ -> {};
 
     private record Requirement(Set<BlobRef> blobs, Runnable onStored) {}
 
@@ -86,6 +87,11 @@ public final class BlobNode implements LocalBlobs {
     /** Sets the scheduler of paced copies. Without one, they are written as fast as they arrive. */
     public void setTransferScheduler(TransferScheduler scheduler) {
         transfers = Optional.of(scheduler);
+    }
+
+    /** Passes {@code listener} each blob whose copy this process confirms for a client: a graph file or a model jar. */
+    public void setClientBlobListener(Consumer<BlobRef> listener) {
+        clientBlobListener = listener;
     }
 
     /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
@@ -159,6 +165,11 @@ public final class BlobNode implements LocalBlobs {
     public void paceFetch(BlobRef blob, Supplier<TransferPriority> priority) {
         transfers.ifPresent(scheduler -> fetcher.findFetch(blob)
                 .ifPresent(fetch -> fetch.setPacing(new ChunkAssembler.Pacing(scheduler, priority))));
+    }
+
+    @Override
+    public void preferSources(BlobRef blob, List<String> addresses) {
+        fetcher.findFetch(blob).ifPresent(fetch -> fetch.getSources().setPreferredAddresses(addresses));
     }
 
     @Override
@@ -281,6 +292,10 @@ public final class BlobNode implements LocalBlobs {
             Map<Requester, Long> requesters = isIntact ? pendingRetains.remove(blob) : null;
             if (requesters != null) {
                 requesters.keySet().forEach(requester -> sendStatus(requester, blob, BlobMessage.RetainState.DURABLE));
+                if (requesters.keySet().stream()
+                        .anyMatch(requester -> requester.claim().equals(BlobClaim.UNKNOWN))) {
+                    clientBlobListener.accept(blob);
+                }
             }
         });
     }

@@ -11,6 +11,7 @@ final class CopyRequest {
     private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
+    private final BlobIndex index;
     private final Holder worker;
     private final BlobRef blob;
     private final boolean isTransfer;
@@ -21,10 +22,11 @@ final class CopyRequest {
     private long progressBytes = -1;
     private BlobMessage.RetainState state = BlobMessage.RetainState.PENDING;
 
-    CopyRequest(Holder worker, BlobRef blob, long nowNanos) {
+    CopyRequest(BlobIndex index, Holder worker, BlobRef blob, long nowNanos) {
+        this.index = index;
         this.worker = worker;
         this.blob = blob;
-        isTransfer = !worker.copies.containsKey(blob);
+        isTransfer = !index.hasCopy(worker, blob);
         startNanos = nowNanos;
         sentNanos = nowNanos - RESEND_NANOS;
         responseNanos = nowNanos;
@@ -42,7 +44,7 @@ final class CopyRequest {
 
     /** The inventory must list the copy too, so that the job's caller finds the worker among the holders. */
     boolean isConfirmed() {
-        return state == BlobMessage.RetainState.DURABLE && worker.copies.containsKey(blob);
+        return state == BlobMessage.RetainState.DURABLE && index.hasCopy(worker, blob);
     }
 
     /** Returns whether the worker has confirmed, or answers without reporting a disk failure. */

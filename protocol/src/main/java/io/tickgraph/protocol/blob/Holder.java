@@ -11,14 +11,15 @@ final class Holder {
 
     final NodeIdentity identity;
     final long firstSeenNanos;
-    final Map<BlobRef, HeldCopy> copies = new LinkedHashMap<>();
+
     /** The files that the process cannot read at present. They are neither replicas nor sources. */
     final Map<BlobRef, HeldCopy> unreadableCopies = new LinkedHashMap<>();
-    /** The inventory sequence that {@link #copies} reflects; 0 before the first inventory. */
+    /** The inventory sequence that the index reflects; 0 before the first inventory. */
     long sequence;
 
     long freeBytes;
     long heldBytes;
+    long copyCount;
     long lastLiveNanos;
     boolean isLive;
     boolean isWorker;

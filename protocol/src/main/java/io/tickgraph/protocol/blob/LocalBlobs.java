@@ -5,6 +5,7 @@ import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ public interface LocalBlobs {
 
     /** Charges the running fetch of {@code blob}, if any, to the checkpoint budget. */
     void paceFetch(BlobRef blob, Supplier<TransferPriority> priority);
+
+    /** Lets the running fetch of {@code blob}, if any, read from the holders among {@code addresses} while those answer. */
+    void preferSources(BlobRef blob, List<String> addresses);
 
     /**
      * Maps a blob whose hash this process has verified. A corrupt or unreadable copy is deleted, and fetched again if

@@ -167,7 +167,7 @@ final class ReplicationJob {
             if (worker.isEmpty()) {
                 break;
             }
-            blobRequests.requests().add(new CopyRequest(worker.get(), blob, nowNanos));
+            blobRequests.requests().add(new CopyRequest(index, worker.get(), blob, nowNanos));
             healthyMachines.add(worker.get().getMachine());
         }
         for (CopyRequest request : blobRequests.requests()) {
@@ -211,9 +211,9 @@ final class ReplicationJob {
                 && blobRequests.findRequest(worker.identity).isEmpty();
         return index.getCopies(blobRequests.blob()).stream()
                 .filter(held -> eligible.test(held.holder()))
-                .min(Comparator.comparing((HeldCopy held) -> !held.copy().required())
+                .min(Comparator.comparing((HeldCopy held) -> !held.required())
                         .thenComparing(held -> held.holder().isUnderDiskPressure())
-                        .thenComparing(held -> !held.copy().confirmed())
+                        .thenComparing(held -> !held.confirmed())
                         .thenComparingLong(held -> held.holder().computeRank(blobRequests.blob())))
                 .map(HeldCopy::holder)
                 .or(() -> placement.selectWorker(blobRequests.blobIndex(), eligible));

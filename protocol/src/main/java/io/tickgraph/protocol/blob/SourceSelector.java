@@ -16,6 +16,7 @@ final class SourceSelector {
 
     private final Map<String, Long> retryAtNanos = new HashMap<>();
     private List<String> addresses = List.of();
+    private List<String> preferredAddresses = List.of();
     private long busyRetryNanos = MIN_BUSY_RETRY_NANOS;
     private int firstIndex;
     private boolean isOutdated = true;
@@ -36,11 +37,30 @@ final class SourceSelector {
         return isOutdated;
     }
 
-    /** Returns the first {@code available} source that has not recently refused. */
-    Optional<String> selectSource(long nowNanos, Predicate<String> available) {
+    void setPreferredAddresses(List<String> newAddresses) {
+        preferredAddresses = newAddresses;
+    }
+
+    /**
+     * Returns the first source that is responsive, has capacity and has not recently refused. While a preferred source lacks
+     * only the capacity, no other is taken.
+     */
+    Optional<String> selectSource(long nowNanos, Predicate<String> isResponsive, Predicate<String> hasCapacity) {
+        Predicate<String> isUsable =
+                address -> nowNanos - retryAtNanos.getOrDefault(address, nowNanos) >= 0 && isResponsive.test(address);
+        // After a timeout or a corrupt copy, all sources take turns.
+        List<String> preferred = firstIndex > 0
+                ? List.of()
+                : addresses.stream()
+                        .filter(preferredAddresses::contains)
+                        .filter(isUsable)
+                        .toList();
+        if (!preferred.isEmpty()) {
+            return preferred.stream().filter(hasCapacity).findFirst();
+        }
         for (int offset = 0; offset < addresses.size(); offset++) {
             String address = addresses.get(Math.floorMod(firstIndex + offset, addresses.size()));
-            if (nowNanos - retryAtNanos.getOrDefault(address, nowNanos) >= 0 && available.test(address)) {
+            if (isUsable.test(address) && hasCapacity.test(address)) {
                 return Optional.of(address);
             }
         }

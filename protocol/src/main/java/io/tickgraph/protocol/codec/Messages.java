@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.codec;
 
 import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.archive.ArchiveMessage;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.generation.GenerationMessage;
 import io.tickgraph.protocol.message.ClusterMessage;
@@ -20,7 +21,8 @@ public final class Messages {
                     Report.class,
                     PeerMessage.class,
                     BlobMessage.class,
-                    GenerationMessage.class));
+                    GenerationMessage.class,
+                    ArchiveMessage.class));
 
     private Messages() {}
 }

@@ -1,12 +1,13 @@
 package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.blob.LocalBlobs;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.SnapshotFiles;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,30 +16,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Lists the blobs that a state refers to, directly or through its {@link RunCatalog}, whose pages it indexes. */
+/** Lists the blobs that a state refers to, directly or through its pages and snapshot manifests, which it indexes. */
 final class BlobReferences {
     private static final int MAX_CONCURRENT_READ_COUNT = 2;
 
     private final LocalBlobs localBlobs;
     private final LogBlobs logBlobs;
+    private final ManifestIndex manifests;
     private final Map<BlobRef, List<RunBlobs>> runsByPage = new HashMap<>();
     private final Set<BlobRef> loadingPages = new HashSet<>();
     private List<BlobRef> requiredBlobs = List.of();
 
-    BlobReferences(LocalBlobs localBlobs, LogBlobs logBlobs) {
+    BlobReferences(LocalBlobs localBlobs, LogBlobs logBlobs, ManifestIndex manifests) {
+        this.manifests = manifests;
         this.localBlobs = localBlobs;
         this.logBlobs = logBlobs;
     }
 
-    /** Has this coordinator fetch and keep all pages and histories. Called periodically. */
+    /** Has this coordinator fetch and keep all pages, histories, scenario files and manifests. Called periodically. */
     void retainLogBlobs(ClusterState state) {
         runsByPage.keySet().retainAll(streamPageBlobs(state).collect(Collectors.toSet()));
         loadPages(state.catalog());
+        List<RunBlobs> runs = streamRuns(state).toList();
+        if (hasAllPages(state)) {
+            manifests.retainManifests(
+                    runs.stream().flatMap(RunBlobs::streamManifests).collect(Collectors.toSet()));
+        }
+        manifests.loadManifests(runs.stream().flatMap(RunBlobs::streamManifests));
         List<BlobRef> blobs = Stream.concat(
-                        streamPageBlobs(state), streamRuns(state).flatMap(run -> run.histories().stream()))
+                        streamPageBlobs(state), runs.stream().flatMap(RunBlobs::streamLogBlobs))
+                .distinct()
                 .toList();
         if (!blobs.equals(requiredBlobs)) {
             requiredBlobs = blobs;
@@ -54,18 +65,27 @@ final class BlobReferences {
                 .toList();
     }
 
-    /** Returns whether every page of {@code state} is indexed. Until then, the lists omit references. */
+    /** Returns whether every page and required manifest of {@code state} is indexed. Until then, the lists omit references. */
     boolean isComplete(ClusterState state) {
+        return hasAllPages(state)
+                && streamRuns(state)
+                        .flatMap(run -> run.snapshots().stream())
+                        .flatMap(snapshot -> snapshot.findRequiredManifest().stream())
+                        .allMatch(manifests::containsManifest);
+    }
+
+    private boolean hasAllPages(ClusterState state) {
         return streamPageBlobs(state).allMatch(runsByPage::containsKey);
     }
 
-    /** Returns the blobs that must survive all workers: graphs, pages, histories, model jars and live runs' backups. */
+    /** Returns the blobs that must survive all workers: graphs, the commit log's blobs, model jars and live runs' backups. */
     List<List<BlobRef>> listInputGroups(ClusterState state) {
         Stream<BlobRef> runBlobs =
-                streamRuns(state).flatMap(run -> Stream.concat(run.histories().stream(), run.modelJars().stream()));
+                streamRuns(state).flatMap(run -> Stream.concat(run.streamLogBlobs(), run.modelJars().stream()));
         Stream<List<BlobRef>> backups = state.getLiveRuns().stream()
-                .flatMap(run -> run.archive().listBackups().stream())
-                .map(Archive.Snapshot::shards);
+                .flatMap(run -> run.artifacts().listBackups().stream())
+                .map(Artifacts.Snapshot::getFiles)
+                .map(manifests::listShards);
         return Stream.concat(
                         Stream.concat(state.graphs().stream().map(GraphRecord::listBlobs), backups),
                         Stream.concat(streamPageBlobs(state), runBlobs)
@@ -78,7 +98,7 @@ final class BlobReferences {
     List<List<BlobRef>> listDerivedGroups(ClusterState state) {
         var groups = new ArrayList<List<BlobRef>>();
         streamRuns(state).forEach(run -> {
-            groups.addAll(run.snapshots());
+            run.snapshots().forEach(snapshot -> groups.add(manifests.listShards(snapshot)));
             groups.add(run.outputParts());
         });
         groups.removeIf(List::isEmpty);
@@ -91,18 +111,24 @@ final class BlobReferences {
                 .collect(Collectors.partitioningBy(
                         RunBlobs::isReproducible,
                         Collectors.flatMapping(
-                                run -> run.snapshots().stream(), Collectors.toCollection(HashSet::new))));
+                                run -> run.snapshots().stream().map(manifests::listShards),
+                                Collectors.toCollection(HashSet::new))));
         Set<List<BlobRef>> snapshots = Objects.requireNonNull(snapshotsByReproducibility.get(true));
         snapshots.removeAll(Objects.requireNonNull(snapshotsByReproducibility.get(false)));
         return snapshots;
     }
 
     /** Returns those of the derived groups that only shorten recomputations: the automatic snapshots. */
-    static List<List<BlobRef>> listOptionalGroups(ClusterState state) {
+    List<List<BlobRef>> listOptionalGroups(ClusterState state) {
         return state.runs().stream()
                 .flatMap(run -> run.listAutomaticSnapshots().stream())
-                .map(Archive.Snapshot::shards)
+                .map(Artifacts.Snapshot::getFiles)
+                .map(manifests::listShards)
                 .toList();
+    }
+
+    boolean hasMissingBlob(SnapshotFiles snapshot, Predicate<BlobRef> isMissing) {
+        return manifests.hasMissingBlob(snapshot, isMissing);
     }
 
     Stream<RunBlobs> streamPageRuns(RunCatalog.Page page) {

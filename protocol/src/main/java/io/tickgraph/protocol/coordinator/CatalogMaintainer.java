@@ -4,7 +4,7 @@ import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.CommandParts;
-import io.tickgraph.protocol.state.RunBlobs;
+import io.tickgraph.protocol.state.EncodedSizes;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.Comparator;
@@ -18,9 +18,6 @@ import java.util.stream.Collectors;
 final class CatalogMaintainer {
     /** Also the limit of the finished runs in the commit log. */
     private static final long MAX_PAGE_BYTES = 4 << 20;
-
-    /** A larger record stays in the commit log, because its restoration takes several times its size of the heap. */
-    private static final long MAX_RECORD_BYTES = 64 << 20;
 
     private static final int MAX_PAGE_RUN_COUNT = 256;
     private static final int SPARSE_PAGE_DIVISOR = 4;
@@ -36,17 +33,17 @@ final class CatalogMaintainer {
         this.maxResidentRunCount = maxResidentRunCount;
     }
 
-    void maintainCatalog(ClusterState state, Predicate<RunBlobs> needsRepair) {
+    /** A run stays in the commit log while it satisfies {@code needsMaintenance}. */
+    void maintainCatalog(ClusterState state, Predicate<RunRecord> needsMaintenance) {
         // Format version 1 does not record when a run has changed.
         if (isBusy || state.isVersionOne()) {
             return;
         }
-        List<RunRecord> candidates = state.runs().stream()
-                .filter(run -> run.lifecycle().isRetired() && run.estimateSizeBytes() <= MAX_RECORD_BYTES)
-                .toList();
+        List<RunRecord> candidates =
+                state.runs().stream().filter(run -> run.lifecycle().isRetired()).toList();
         if (exceedsLimits(candidates)) {
             candidates = candidates.stream()
-                    .filter(run -> state.isSettled(run) && !needsRepair.test(run.listBlobs()))
+                    .filter(run -> state.isSettled(run) && !needsMaintenance.test(run))
                     .sorted(Comparator.comparingLong(RunRecord::changeSequence))
                     .toList();
         }
@@ -90,7 +87,18 @@ final class CatalogMaintainer {
 
     private boolean exceedsLimits(List<RunRecord> runs) {
         return runs.size() > maxResidentRunCount
-                || runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum() > MAX_PAGE_BYTES;
+                || runs.stream()
+                                .mapToLong(CatalogMaintainer::estimateRetainedBytes)
+                                .sum()
+                        > MAX_PAGE_BYTES;
+    }
+
+    /** Includes the blob lists of automatic snapshots, whose files every coordinator indexes until the run leaves. */
+    static long estimateRetainedBytes(RunRecord run) {
+        long manifestCount = run.listAutomaticSnapshots().stream()
+                .filter(snapshot -> !snapshot.isResident())
+                .count();
+        return run.estimateSizeBytes() + manifestCount * run.getSpec().getShardCount() * EncodedSizes.BLOB_BYTES;
     }
 
     /** Leaves the more recently changed half, whose results clients may be about to read. */
@@ -98,7 +106,7 @@ final class CatalogMaintainer {
         int maxRunCount = Math.min(MAX_PAGE_RUN_COUNT, Math.ceilDiv(candidates.size(), 2));
         int runCount = 0;
         for (long sizeBytes = 0; runCount < maxRunCount && sizeBytes < MAX_PAGE_BYTES; runCount++) {
-            sizeBytes += candidates.get(runCount).estimateSizeBytes();
+            sizeBytes += estimateRetainedBytes(candidates.get(runCount));
         }
         return candidates.subList(0, runCount);
     }

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.run.TickTime;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import java.util.List;
@@ -22,6 +23,12 @@ public interface ClusterService {
 
     /** Gets a state that includes {@code command}, or an empty value if the outcome is unknown. */
     void proposeCommand(Command command, Consumer<Optional<ClusterState>> callback);
+
+    /** Returns this process's copy of the state, which may be outdated. */
+    ClusterState getLocalState();
+
+    /** Returns whether this process does the leader's work. For a moment, two processes may. */
+    boolean isActingLeader();
 
     Optional<String> getLeaderName();
 
@@ -40,6 +47,9 @@ public interface ClusterService {
     BlobNode getBlobNode();
 
     BlobCatalog getBlobCatalog();
+
+    /** Returns whether {@code snapshot} is known to need a blob that no live process holds. */
+    boolean isSnapshotMissing(Artifacts.Snapshot snapshot);
 
     /**
      * Returns whether every blob that {@code state} refers to has all its copies on workers that are not drained, except

@@ -28,8 +28,11 @@ import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.RunCoordinator;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.run.TickTime;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Residency;
+import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.WorkerRegistry;
@@ -67,7 +70,9 @@ public final class Coordinator implements Node, ClusterService {
     private final BlobCatalog catalog;
     private final RunServices services;
     private final LogBlobs logBlobs;
+    private final ManifestIndex manifests;
     private final BlobReferences references;
+    private final RunLoader loader;
     private final BlobCatchUp catchUp;
     private final RunScheduler scheduler;
     private final AbandonedReplicas abandonedReplicas;
@@ -96,9 +101,11 @@ public final class Coordinator implements Node, ClusterService {
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
         blobs.setTransferScheduler(new TransferScheduler(PACED_BACKUP_BYTES_PER_SECOND, environment::getNanos));
         catalog = new BlobCatalog(environment, settings.identity(), directory);
-        services = new RunServices(environment, engine, directory, catalog, log);
+        services = new RunServices(environment, engine, directory, catalog, log, this::isSnapshotMissing);
         logBlobs = new LogBlobs(services, blobs, settings.voterCount());
-        references = new BlobReferences(blobs, logBlobs);
+        manifests = new ManifestIndex(logBlobs);
+        references = new BlobReferences(blobs, logBlobs, manifests);
+        loader = new RunLoader(services, logBlobs);
         catchUp = new BlobCatchUp(services, commitLog, catalog, references, settings);
         scheduler = new RunScheduler(services);
         abandonedReplicas = new AbandonedReplicas(services);
@@ -135,19 +142,25 @@ public final class Coordinator implements Node, ClusterService {
     private void startMaintainers() {
         catchUp.pollBlobs();
         var catalogMaintainer = new CatalogMaintainer(log, logBlobs, settings.residentRunCount());
-        var archiveMaintainer = new ArchiveMaintainer(services, catalog, references, catalogMaintainer);
+        var artifactMaintainer = new ArtifactMaintainer(services, catalog, references, catalogMaintainer);
         var historyMaintainer =
-                new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes(), archiveMaintainer::isLost);
+                new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes(), artifactMaintainer::isLost);
+        var offloader = new RecordOffloader(log, logBlobs, manifests, settings.residentValueBytes());
         environment.scheduleRepeatedly(OFFLOAD_INTERVAL_NANOS, () -> {
             if (isActingLeader()) {
                 references.loadPages(log.getLocalState().catalog());
                 historyMaintainer.maintainHistories(log.getLocalState());
-                catalogMaintainer.maintainCatalog(log.getLocalState(), archiveMaintainer::needsRepair);
+                offloader.offloadValues(log.getLocalState());
+                catalogMaintainer.maintainCatalog(
+                        log.getLocalState(),
+                        run -> offloader.hasPendingValues(run)
+                                || RunArchives.hasActiveTarget(run)
+                                || artifactMaintainer.needsRepair(run.listBlobs()));
             }
         });
         environment.scheduleRepeatedly(SECOND_NANOS, () -> {
             references.retainLogBlobs(log.getLocalState());
-            archiveMaintainer.maintainArchives(isActingLeader());
+            artifactMaintainer.maintainArtifacts(isActingLeader());
         });
     }
 
@@ -256,6 +269,8 @@ public final class Coordinator implements Node, ClusterService {
                         && coordinator.getEpoch() == run.ownership().epoch()) {
                     previous.remove(run.id());
                     coordinator.handleState(state, run);
+                } else if (!Residency.isLoaded(run)) {
+                    continue;
                 } else {
                     LOGGER.info(
                             "Coordinating runId={} in epoch={} after committed tick={}",
@@ -275,6 +290,7 @@ public final class Coordinator implements Node, ClusterService {
         if (isActingLeader()) {
             registrar.registerWorkers(log.getLocalState());
             scheduler.scheduleRuns(log.getLocalState());
+            loader.loadRuns(log.getLocalState());
         }
     }
 
@@ -287,7 +303,8 @@ public final class Coordinator implements Node, ClusterService {
         var heartbeat = new ClusterMessage.CoordinatorHeartbeat(
                 settings.identity(),
                 log.getOwnWitness(),
-                log.isReachable() ? directory.getWorkers().size() : 0);
+                log.isReachable() ? directory.getWorkers().size() : 0,
+                (int) (100 * environment.measureStolenFraction()));
         directory.handleHeartbeat(heartbeat);
         peerAddresses.forEach(address -> environment.send(address, heartbeat));
     }
@@ -296,7 +313,13 @@ public final class Coordinator implements Node, ClusterService {
         return environment.getNanos() - lastHeartbeatNanos > NodeDirectory.COORDINATOR_TIMEOUT_NANOS / 2;
     }
 
-    private boolean isActingLeader() {
+    @Override
+    public ClusterState getLocalState() {
+        return log.getLocalState();
+    }
+
+    @Override
+    public boolean isActingLeader() {
         return log.isReady()
                 && !hasBeenPaused()
                 && environment.getNanos() - lastResumeNanos > 3 * HEARTBEAT_INTERVAL_NANOS
@@ -349,6 +372,11 @@ public final class Coordinator implements Node, ClusterService {
     @Override
     public BlobCatalog getBlobCatalog() {
         return catalog;
+    }
+
+    @Override
+    public boolean isSnapshotMissing(Artifacts.Snapshot snapshot) {
+        return manifests.hasMissingBlob(snapshot.getFiles(), catalog::isMissing);
     }
 
     @Override

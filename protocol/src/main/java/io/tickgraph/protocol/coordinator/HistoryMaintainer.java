@@ -1,12 +1,13 @@
 package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.CommitLog;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.SnapshotManifest;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
@@ -21,7 +22,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * On the leader, moves tick summaries out of the commit log as they accumulate. Those of a user's run go to new blobs.
@@ -168,22 +168,46 @@ final class HistoryMaintainer {
     }
 
     /**
-     * A blob with ticks after a fork, or of format version 1, cannot be encoded again. Its restoration instead stores
+     * A blob with ticks after a fork, with the position hashes of an earlier release, or of format version 1, cannot be encoded again. Its restoration instead stores
      * another blob, if the hashes of the target's snapshot at the segment's last tick verify the recomputed ticks.
      */
     private void handleUnreproducedSegment(
             ClusterState state, RunRecord run, RunRecord target, TickHistory.Segment segment) {
         int firstTick = run.getHistory().getFirstResidentTick();
         int lastTick = segment.lastTick();
-        Optional<Frontier> expected = target.archive()
+        Optional<Artifacts.Snapshot> expected = target.artifacts()
                 .findSnapshot(lastTick)
-                .map(Archive.Snapshot::frontier)
                 .filter(_ -> isRestoration(run, segment)
                         && run.submission().recomputation().orElseThrow().firstOutputTick() == firstTick
                         && !run.lifecycle().hasFailure());
         if (expected.isPresent() && !run.lifecycle().isRetired()) {
             finishRun(run, Optional.empty()); // The recomputation is storing its final snapshot.
-        } else if (hasSameFrontier(run, expected)) {
+            return;
+        }
+        BlobRef manifest = expected.flatMap(snapshot -> snapshot.getFiles().findRequiredManifest())
+                .orElse(null);
+        if (manifest == null || !blobs.hasReachableCopy(manifest)) {
+            replaceSegment(state, run, target, segment, expected.map(Artifacts.Snapshot::frontier));
+        } else {
+            blobs.readBlob(manifest, content -> SnapshotManifest.decode(content).frontier(), frontier -> {
+                if (frontier.isPresent()) {
+                    replaceSegment(state, run, target, segment, frontier);
+                } else {
+                    finishRun(run, Optional.empty());
+                }
+            });
+        }
+    }
+
+    private void replaceSegment(
+            ClusterState state,
+            RunRecord run,
+            RunRecord target,
+            TickHistory.Segment segment,
+            Optional<Frontier> expected) {
+        int firstTick = run.getHistory().getFirstResidentTick();
+        int lastTick = segment.lastTick();
+        if (hasSameFrontier(state, run, expected)) {
             blobs.writeBlob(
                     () -> HistoryFile.encodeTicks(target.id(), run.getHistory().getRange(firstTick, lastTick)),
                     LogBlobs.DISK_RESERVE_BYTES,
@@ -212,7 +236,7 @@ final class HistoryMaintainer {
         boolean isRestoration = isRestoration(run, segment);
         if (!isRestoration
                 && (run.lifecycle().hasFailure()
-                        || hasSameFrontier(run, target.progress().frontier()))) {
+                        || hasSameFrontier(state, run, target.progress().frontier()))) {
             return Optional.of(new Command.CompareTicks(replacement, OptionalInt.empty()));
         }
         boolean awaitsFrontier = run.submission().hasGoal(Submission.Goal.RECOVERY)
@@ -230,14 +254,16 @@ final class HistoryMaintainer {
                         + ", and it could not be restored. Start a process that has a copy, or submit the run again."));
     }
 
-    private static boolean hasSameFrontier(RunRecord run, Optional<Frontier> expected) {
-        Frontier actual = expected.flatMap(frontier -> run.archive().findSnapshot(frontier.tick()))
-                .map(Archive.Snapshot::frontier)
+    private static boolean hasSameFrontier(ClusterState state, RunRecord run, Optional<Frontier> expected) {
+        Frontier actual = expected.filter(Frontier::isResident)
+                .flatMap(frontier -> run.artifacts().findSnapshot(frontier.tick()))
+                .map(Artifacts.Snapshot::frontier)
+                .filter(Frontier::isResident)
                 .orElse(null);
         return actual != null
-                && IntStream.range(0, run.getSpec().getShardCount())
-                        .allMatch(shard -> actual.getPosition(shard)
-                                .equals(expected.orElseThrow().getPosition(shard)));
+                && (state.hasReproduciblePositions(run)
+                        ? actual.hasSamePositions(expected.orElseThrow())
+                        : actual.hasSameDigests(expected.orElseThrow()));
     }
 
     private void finishRun(RunRecord run, Optional<Command> command) {

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
@@ -63,7 +64,7 @@ final class LogBlobs {
     /** Decodes the local copy of {@code blob} outside the event loop. {@code callback} gets no value after a failure. */
     <T> void readBlob(BlobRef blob, Function<byte[], T> decoder, Consumer<Optional<T>> callback) {
         Consumer<Throwable> onFailure = failure -> {
-            logger.logWarning("Cannot read the history blob sha256={}: {}", blob.sha256(), failure.toString());
+            logger.logWarning("Cannot read the commit log's blob sha256={}: {}", blob.sha256(), failure.toString());
             callback.accept(Optional.empty());
         };
         blobs.invalidateVerification(blob);
@@ -73,8 +74,11 @@ final class LogBlobs {
                         Environment.Lane.DISK,
                         () -> {
                             try (mapping) {
-                                return Optional.of(
-                                        decoder.apply(mapping.getSegment().toArray(ValueLayout.JAVA_BYTE)));
+                                byte[] content = mapping.getSegment().toArray(ValueLayout.JAVA_BYTE);
+                                if (!BlobFiles.computeReference(content).equals(blob)) {
+                                    throw new IOException("The file has changed since its hash was verified");
+                                }
+                                return Optional.of(decoder.apply(content));
                             }
                         },
                         callback,
@@ -96,7 +100,7 @@ final class LogBlobs {
                 },
                 blob -> replicateBlob(blob, environment.getNanos(), callback),
                 failure -> {
-                    logger.logWarning("Cannot move history out of the commit log: {}", failure.toString());
+                    logger.logWarning("Cannot move data out of the commit log: {}", failure.toString());
                     callback.accept(Optional.empty());
                 });
     }

@@ -15,8 +15,10 @@ import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Residency;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.ScenarioFile;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,6 +43,9 @@ final class RunScheduler {
     /** Coordinators notice a lost worker at different times, and report that in their next heartbeats. */
     private static final long CUT_OFF_TIMEOUT_NANOS = 500 * MILLISECOND_NANOS;
 
+    /** A coordinator whose host withholds this much more than another's delays every tick; see journal/coordinator-choice.md. */
+    private static final int MAX_EXCESS_STOLEN_PERCENT = 5;
+
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
 
     private final RunServices services;
@@ -49,6 +54,7 @@ final class RunScheduler {
     private final Map<RunEpoch, Proposal> proposals = new LinkedHashMap<>();
 
     private final RunTimers timers = new RunTimers();
+    private final StolenTimeRule stolenTimeRule = new StolenTimeRule();
 
     /** The latest results of {@link #getMaxWorkerCount}, oldest first. */
     private final Deque<Integer> workerCountSamples = new ArrayDeque<>(List.of(0));
@@ -81,7 +87,7 @@ final class RunScheduler {
                 proposeCommand(
                         admission,
                         Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick())
-                                .skipMissingSnapshots(run, services.blobs()::isMissing));
+                                .skipMissingSnapshots(run, services.isSnapshotMissing()));
             }
         }
         Environment environment = services.environment();
@@ -112,7 +118,9 @@ final class RunScheduler {
     private boolean hasInputs(ClusterState state, RunRecord run) {
         return Stream.concat(
                         state.findGraph(run.getSpec().graphId()).orElseThrow().shards().stream(),
-                        run.getSpec().modelJar().stream())
+                        Stream.concat(
+                                run.getSpec().modelJar().stream(),
+                                Residency.findUnloadedScenario(run).map(ScenarioFile.Reference::blob).stream()))
                 .noneMatch(services.blobs()::isMissing);
     }
 
@@ -166,14 +174,23 @@ final class RunScheduler {
                 .getLiveRuns()
                 .forEach(run ->
                         run.ownership().coordinator().ifPresent(owner -> runCounts.merge(owner, 1, Integer::sum)));
-        // The leader is the last choice: it serves the commit log, and its failure also costs an election.
-        Comparator<NodeIdentity> preference = Comparator.<NodeIdentity>comparingInt(
-                        coordinator -> runCounts.getOrDefault(coordinator, 0))
-                .thenComparing(
-                        coordinator -> services.commitLog().getLeaderName().equals(Optional.of(coordinator.name())));
+        int minStolenPercent = heartbeats.stream()
+                .mapToInt(ClusterMessage.CoordinatorHeartbeat::stolenPercent)
+                .min()
+                .orElse(0);
+        // Among equals the leader is the last choice: it serves the commit log, and its failure also costs an election.
+        Comparator<ClusterMessage.CoordinatorHeartbeat> preference =
+                Comparator.<ClusterMessage.CoordinatorHeartbeat>comparingInt(
+                                heartbeat -> runCounts.getOrDefault(heartbeat.coordinator(), 0))
+                        .thenComparingInt(heartbeat ->
+                                Math.max(heartbeat.stolenPercent(), minStolenPercent + MAX_EXCESS_STOLEN_PERCENT))
+                        .thenComparing(heartbeat -> services.commitLog()
+                                .getLeaderName()
+                                .equals(Optional.of(heartbeat.coordinator().name())));
         long nowNanos = services.environment().getNanos();
         Map<RunEpoch, Long> previousNanosByEpoch = cutOffNanosByEpoch;
         cutOffNanosByEpoch = new HashMap<>();
+        stolenTimeRule.retainRuns(state.getLiveRuns());
         for (RunRecord run : state.getLiveRuns()) {
             // An owner that is cut off from workers which another coordinator reaches loses the run.
             int minWorkerCount = run.lifecycle().stall().isPresent()
@@ -189,12 +206,22 @@ final class RunScheduler {
                 cutOffNanosByEpoch.put(epoch, cutOffNanos);
                 hasOwner = nowNanos - cutOffNanos < CUT_OFF_TIMEOUT_NANOS;
             }
+            if (hasOwner) {
+                int idleStolenPercent = heartbeats.stream()
+                        .filter(heartbeat -> !runCounts.containsKey(heartbeat.coordinator())
+                                && heartbeat.liveWorkerCount() == maxWorkerCount)
+                        .mapToInt(ClusterMessage.CoordinatorHeartbeat::stolenPercent)
+                        .min()
+                        .orElse(100);
+                hasOwner = !stolenTimeRule.isMoveDue(
+                        run, ownerHeartbeat.get().stolenPercent() - idleStolenPercent, nowNanos);
+            }
             if (!hasOwner && !proposals.containsKey(epoch)) {
                 heartbeats.stream()
                         .filter(heartbeat -> heartbeat.liveWorkerCount()
                                 >= Math.max(minWorkerCount, maxWorkerCount - maxWorkerCount / 20))
-                        .map(ClusterMessage.CoordinatorHeartbeat::coordinator)
                         .min(preference)
+                        .map(ClusterMessage.CoordinatorHeartbeat::coordinator)
                         .ifPresent(coordinator -> {
                             runCounts.merge(coordinator, 1, Integer::sum);
                             proposeCommand(

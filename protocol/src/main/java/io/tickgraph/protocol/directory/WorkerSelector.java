@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.directory;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobLocations;
 import io.tickgraph.protocol.state.ClusterState;
@@ -28,9 +30,12 @@ import java.util.stream.Stream;
 public final class WorkerSelector {
     /**
      * A tick on n machines takes about {@code work / n + n * frameCost}, which is least at {@code sqrt(work /
-     * frameCost)}. A frame costs about as much as a tick on this much topology.
+     * frameCost)}. This is the frame cost in execution time.
      */
-    private static final double TOPOLOGY_BYTES_PER_FRAME = 6.5 * (1 << 20);
+    private static final double FRAME_NANOS = 0.426 * MILLISECOND_NANOS;
+
+    /** The assumed execution time of a run that has not been measured. */
+    private static final double TOPOLOGY_BYTES_PER_NANO = 16;
 
     private static final int MIN_MACHINE_COUNT = 8;
 
@@ -57,10 +62,14 @@ public final class WorkerSelector {
         state.getLiveRuns().forEach(run -> addLoad(run.activity().workerNames(), getWeight(run)));
     }
 
-    /** Returns the number of machines beyond which a run on {@code graph} gets no faster. */
+    /** Returns the number of machines with which a run on {@code graph} starts. */
     public static int getUsefulMachineCount(GraphRecord graph) {
-        long topologyBytes = graph.getSizeBytes();
-        int optimum = Math.max(MIN_MACHINE_COUNT, (int) Math.sqrt(topologyBytes / TOPOLOGY_BYTES_PER_FRAME));
+        return getUsefulMachineCount(graph, (double) graph.getSizeBytes() / TOPOLOGY_BYTES_PER_NANO);
+    }
+
+    /** Returns the number of machines beyond which a run gets no faster whose shards take {@code workNanos} per tick. */
+    public static int getUsefulMachineCount(GraphRecord graph, double workNanos) {
+        int optimum = Math.max(MIN_MACHINE_COUNT, (int) Math.sqrt(workNanos / FRAME_NANOS));
         return Math.min(optimum, Math.max(graph.shards().size(), Submission.FULL_REPLICA_COUNT + 1));
     }
 
@@ -82,6 +91,12 @@ public final class WorkerSelector {
             }
         }
         return List.copyOf(names.subList(poolNames.size(), names.size()));
+    }
+
+    /** Returns up to {@code count} workers on machines that no run uses, nor {@code poolNames}. */
+    public List<String> selectIdleWorkers(GraphRecord graph, Collection<String> poolNames, int count) {
+        addLoad(poolNames, 1);
+        return selectWorkers(graph, worker -> getLoad(worker.machine()) < 1e-9, count);
     }
 
     /** Returns whether a further worker, however busy, would let a shard of this pool have replicas in more racks. */

@@ -37,7 +37,11 @@ public sealed interface ClusterMessage extends Message {
     /** The leader's answer to {@code worker} if the live worker {@code owner} has its name. */
     record NameConflict(NodeIdentity worker, NodeIdentity owner) implements ClusterMessage {}
 
-    /** From a coordinator to every other. */
-    record CoordinatorHeartbeat(NodeIdentity coordinator, LogWitness witness, int liveWorkerCount)
+    /**
+     * From a coordinator to every other.
+     *
+     * @param stolenPercent the part of its demand for CPU time that its machine's host has withheld
+     */
+    record CoordinatorHeartbeat(NodeIdentity coordinator, LogWitness witness, int liveWorkerCount, int stolenPercent)
             implements ClusterMessage {}
 }

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.ShardSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -97,7 +98,7 @@ public sealed interface Order extends Message {
      * @param sources the shards that sent it a batch in the preceding tick
      * @param setupTerms the rounds of its {@link SetupLog}
      */
-    record ShardRelease(int shard, int previousTick, BitSet sources, List<RoundTerm> setupTerms) {}
+    record ShardRelease(int shard, int previousTick, ShardSet sources, List<RoundTerm> setupTerms) {}
 
     /** The hash of a shard's term in the round at {@code roundIndex} of {@link Release#setupGlobals}. */
     record RoundTerm(int roundIndex, long hash) {}
@@ -107,7 +108,6 @@ public sealed interface Order extends Message {
      *
      * @param completedTick the last tick that has passed the barrier
      * @param sealedTick output rows up to this tick may be dropped
-     * @param localReplayShards the shards that the primary's worker must reproduce in a second JVM, for lack of a standby
      * @param isBarrierAwaitingCommit whether no tick will be released before the next commit
      */
     record Poll(
@@ -116,9 +116,19 @@ public sealed interface Order extends Message {
             int committedTick,
             int completedTick,
             int sealedTick,
-            BitSet localReplayShards,
+            Verification verification,
             boolean isBarrierAwaitingCommit)
             implements Order {}
+
+    /**
+     * What the workers must verify.
+     *
+     * @param localReplayShards the shards that the primary's worker must reproduce with its second program
+     * @param graphCheckShards the shards whose primary must verify its graph copy after its ticks
+     * @param verifiedTicks by shard, the last tick that needs no further execution; empty if no committed tick does
+     * @param dueTick the committed tick up to which heavy shards must be verified now, also by a rebuild; or -1
+     */
+    record Verification(BitSet localReplayShards, BitSet graphCheckShards, int[] verifiedTicks, int dueTick) {}
 
     /** Requests one {@link Report.JobResult} for {@code shards} together, whose executors must be at those ticks. */
     record JobRequest(RunEpoch run, long jobId, Job job, List<Integer> shards, List<Integer> positionTicks)

@@ -26,10 +26,9 @@ public sealed interface PeerMessage extends Message {
      * A frame with batches of {@code tick}.
      *
      * @param frameNumber how many frames with batches the sender has sent to the receiver, this one included
-     * @param data for each destination, for each source, a varint size and that many bytes
+     * @param data as in {@code BatchFrames}; empty in the frame that only shows that none is in transit
      */
-    record Batches(RunGeneration run, long frameNumber, int tick, int[] sources, int[] destinations, ByteRanges data)
-            implements PeerMessage {
+    record Batches(RunGeneration run, long frameNumber, int tick, ByteRanges data) implements PeerMessage {
         @Override
         public Priority getPriority() {
             return Priority.BATCH;

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.message;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.verification.FaultKind;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import java.util.List;
@@ -93,7 +94,9 @@ public sealed interface Report extends Message {
      * @param lastTick the last tick in the log, durable or not, or of an executor whose records are not yet verified
      * @param executor absent if no executor is loaded
      * @param lacksMemory whether the replica's role needs an executor that does not fit
-     * @param reproducedTick the last tick that both JVMs of this worker have executed, or -1
+     * @param reproducedTick the last tick that this worker has verified by itself, or -1
+     * @param graphVerifiedTick the last tick that an executor had reached before its graph copy was found intact, or -1
+     * @param defersReplay whether its local replay is a rebuild of the heavy primary, which waits for a due tick
      * @param refusedSignalBytes the inbox or outbox of an uncommitted tick that exceeded the heap's limit, or 0
      */
     record ReplicaStatus(
@@ -105,6 +108,8 @@ public sealed interface Report extends Message {
             Optional<ExecutorStatus> executor,
             boolean lacksMemory,
             int reproducedTick,
+            int graphVerifiedTick,
+            boolean defersReplay,
             long refusedSignalBytes) {}
 
     /**
@@ -118,43 +123,29 @@ public sealed interface Report extends Message {
     /**
      * A reason to stop releases and commits. Every later status of the generation repeats it.
      *
-     * @param isDifference whether two completed executions differ, which alone can make a committed tick suspect
+     * @param isRepeated see {@link io.tickgraph.protocol.verification.FaultHistory}
      */
-    record Fault(int shard, int tick, String cause, Kind kind, boolean isDifference) {
-        public Fault(int shard, int tick, String cause, Kind kind) {
-            this(shard, tick, cause, kind, false);
+    record Fault(int shard, int tick, String cause, FaultKind kind, boolean isRepeated) {
+        public Fault(int shard, int tick, String cause, FaultKind kind) {
+            this(shard, tick, cause, kind, true);
         }
 
-        /** Returns the fault for two executions of a tick whose results differ. */
-        public static Fault createDifference(int shard, int tick, String observation, boolean replaysAll) {
-            return new Fault(
-                    shard,
-                    tick,
-                    observation + "; the model is not deterministic, or a worker's memory is faulty",
-                    Kind.selectForResult(replaysAll),
-                    true);
+        /** Returns the fault for two executions of a tick whose results differ, and which are not replayed again. */
+        public static Fault createDifference(int shard, int tick, String observation) {
+            return new Fault(shard, tick, explainDisagreement(observation), FaultKind.DIFFERENCE);
         }
 
-        /** What the coordinator does about a fault. */
-        public enum Kind {
-            /** The worker's memory changed by itself, so the uncommitted ticks are discarded. */
-            CORRUPTION,
-            /** A model exception or a differing result, which fails the run if it recurs or its tick is committed. */
-            UNCONFIRMED,
-            /** The same in a run that replays all ticks. It fails the run, since a retry could pass by chance. */
-            IRREPRODUCIBLE,
-            /** The run fails without a second attempt. */
-            PERMANENT;
-
-            /** Returns the kind of a model exception or a differing result. */
-            public static Kind selectForResult(boolean replaysAll) {
-                return replaysAll ? IRREPRODUCIBLE : UNCONFIRMED;
-            }
+        public static String explainDisagreement(String observation) {
+            return observation + "; the model is not deterministic, or a worker's memory is faulty";
         }
     }
 
-    /** The worker discarded a damaged executor or replica, on which no uncommitted result depends. */
-    record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}
+    /**
+     * The worker discarded a damaged executor or replica, on which no uncommitted result depends.
+     *
+     * @param isDifference whether a replay has differed from its record, and is repeated
+     */
+    record Corruption(Sender sender, int shard, int tick, String detail, boolean isDifference) implements Report {}
 
     /**
      * Answers a job request, with the values of a setup round or the blobs that were stored.

@@ -8,6 +8,8 @@ public enum Role {
     STORAGE,
     /** Also replays the log for a short time, to verify it. */
     AUDITOR,
+    /** Also replays the log in idle time, ready to become the standby or the primary. */
+    RESERVE,
     /** Also replays the log continuously, ready to become the primary. */
     STANDBY,
     /** Also replays the log urgently, because it is about to become the primary. */

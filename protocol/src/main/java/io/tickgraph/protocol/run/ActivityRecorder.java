@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Records for clients what the planner has done: takeovers, replays and migrations, and the current layout. */
 final class ActivityRecorder {
@@ -32,8 +33,16 @@ final class ActivityRecorder {
     /** The last primary of each shard in this epoch. */
     private final Map<Integer, String> lastPrimaryNames = new HashMap<>();
 
+    /** Whether this epoch began with a failover, and has had no plan. */
+    private boolean followsFailover;
+
+    /** Whether the shards are being rebuilt after a restart of all processes. Any holder may then get one. */
+    private boolean isRestarting;
+
     ActivityRecorder(RunUpdateProposer proposer) {
         this.proposer = proposer;
+        List<RunEvent> events = proposer.getRun().activity().events();
+        followsFailover = !events.isEmpty() && events.getLast().type() == RunEvent.Type.FAILOVER;
         inheritedLayout = proposer.getRun().activity().shards();
     }
 
@@ -44,6 +53,11 @@ final class ActivityRecorder {
 
     /** Returns whether there were any. */
     boolean recordPromotions(ClusterView view, Placement previous, Planner.Plan plan, int completedTick) {
+        if (followsFailover && haveWorkersRestarted(view)) {
+            isRestarting = true;
+            proposer.addEvent(RunEvent.Type.RESTART, -1, completedTick, completedTick, "", "");
+        }
+        followsFailover = false;
         boolean hasPromotion = false;
         for (ShardAssignment assignment : plan.placement().shards()) {
             int shard = assignment.shard();
@@ -66,7 +80,10 @@ final class ActivityRecorder {
                 WorkerState.ReplicaState replica = primary.getReplica(shard);
                 int toTick = Math.max(view.shards().get(shard).completedTick(), replica.lastTick());
                 int fromTick = Math.min(toTick, Math.max(replica.executorTick(), replica.checkpointTick()) + 1);
-                if (lastName != null || !previousName.equals(primary.name())) {
+                boolean hasFailed = lastName == null
+                        ? !isRestarting && !previousName.equals(primary.name())
+                        : !isRestarting || !isAvailable(view, lastName);
+                if (hasFailed) {
                     proposer.addEvent(
                             RunEvent.Type.TAKEOVER, shard, fromTick, toTick, primary.name(), "from " + previousName);
                 }
@@ -87,7 +104,25 @@ final class ActivityRecorder {
                 }
             }
         }
+        isRestarting &= !plan.placement().shards().stream()
+                .allMatch(assignment -> assignment
+                        .findPrimary()
+                        .filter(primary -> !view.isRebuilding(view.getWorker(primary), assignment.shard()))
+                        .isPresent());
         return hasPromotion;
+    }
+
+    /** Returns whether former primaries answer, and no worker has an executor. */
+    private boolean haveWorkersRestarted(ClusterView view) {
+        return inheritedLayout.stream().anyMatch(shard -> isAvailable(view, shard.worker()))
+                && view.getWorkers().stream()
+                        .flatMap(worker -> worker.replicas().values().stream())
+                        .noneMatch(WorkerState.ReplicaState::hasExecutor);
+    }
+
+    private static boolean isAvailable(ClusterView view, String workerName) {
+        WorkerState worker = view.workersByName().get(workerName);
+        return worker != null && worker.health().isAvailable();
     }
 
     /** Names the shard for which {@code tick} waits, or returns an empty string if {@code waitNanos} is short. */
@@ -134,17 +169,42 @@ final class ActivityRecorder {
                 shards,
                 waitReason,
                 computeReplicaCount(pool.countLiveMachines()),
-                awaitsMemory);
+                awaitsMemory,
+                listExaminedDrains(view, shards));
         if (layout.equals(new RunChange.SetLayout(
                 run.activity().workerNames(),
                 run.activity().shards(),
                 run.activity().waitReason(),
                 run.submission().replicaCount(),
-                run.activity().awaitsMemory()))) {
+                run.activity().awaitsMemory(),
+                run.activity().examinedWorkerNames()))) {
             return false;
         }
         proposer.addChange(layout);
         return layout.replicaCount() > run.submission().replicaCount();
+    }
+
+    /** Returns the drained workers whose own reports show that they lack every shard that has no replica in {@code shards}. */
+    private List<String> listExaminedDrains(ClusterView view, List<Activity.ShardLayout> shards) {
+        int[] missingShards = IntStream.range(0, shards.size())
+                .filter(shard -> shards.get(shard).replicas().isEmpty())
+                .toArray();
+        return view.getWorkers().stream()
+                .filter(worker -> missingShards.length > 0
+                        && isDrained(worker)
+                        && worker.health().isAvailable()
+                        && worker.resources().isWritable()
+                        && Arrays.stream(missingShards).noneMatch(shard -> hasCommittedTicks(view, worker, shard)))
+                .map(WorkerState::name)
+                .toList();
+    }
+
+    private boolean isDrained(WorkerState worker) {
+        return proposer.getCluster().drainedWorkerNames().contains(worker.name());
+    }
+
+    private static boolean hasCommittedTicks(ClusterView view, WorkerState worker, int shard) {
+        return worker.getReplica(shard).lastTick() >= view.shards().get(shard).committedTick();
     }
 
     private int computeReplicaCount(int machineCount) {
@@ -175,15 +235,17 @@ final class ActivityRecorder {
                 .filter(worker -> worker.health().isAvailable()
                         && (worker.getReplica(shard).lastTick() >= 0 || committedTick < 0))
                 .toList();
-        Predicate<WorkerState> isDrained =
-                worker -> proposer.getCluster().drainedWorkerNames().contains(worker.name());
+        if (holders.stream().noneMatch(worker -> hasCommittedTicks(view, worker, shard))) {
+            return List.of();
+        }
         Predicate<WorkerState> isCurrent =
                 worker -> committedTick < 0 || worker.getReplica(shard).durableTick() >= committedTick;
-        boolean hasEnoughCopies =
-                holders.stream().filter(isCurrent.and(isDrained.negate())).count()
-                        >= proposer.getRun().submission().getRequiredCopyCount();
+        boolean hasEnoughCopies = holders.stream()
+                        .filter(isCurrent.and(worker -> !isDrained(worker)))
+                        .count()
+                >= proposer.getRun().submission().getRequiredCopyCount();
         return holders.stream()
-                .filter(worker -> hasEnoughCopies || isCurrent.test(worker) || isDrained.test(worker))
+                .filter(worker -> hasEnoughCopies || isCurrent.test(worker) || isDrained(worker))
                 .map(WorkerState::name)
                 .toList();
     }

@@ -1,7 +1,6 @@
 package io.tickgraph.protocol.run;
 
 import io.tickgraph.protocol.WorkerCapacity;
-import io.tickgraph.protocol.admission.StandbyMemory;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.message.ExecutorLimits;
 import io.tickgraph.protocol.message.Order;
@@ -14,20 +13,16 @@ import io.tickgraph.protocol.run.placement.LoadEstimate;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.run.tick.TickWindow;
-import io.tickgraph.protocol.state.Archive;
-import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Builds the planner's immutable view from the directory, the workers' reports and the window. */
@@ -38,9 +33,8 @@ final class ClusterObserver {
     private final TickWindow window;
     private final WorkerPoller poller;
     private final FailureDetector detector;
-    private List<RunRecord> runsWithoutMemory = List.of();
-    private long observedSequence;
-    private Set<String> awaitedWorkerNames = Set.of();
+    private final MemoryDemand memoryDemand;
+    private Set<String> awaitedMachines = Set.of();
     private List<List<String>> topologyHolders = List.of();
 
     ClusterObserver(
@@ -53,6 +47,7 @@ final class ClusterObserver {
         this.window = window;
         this.poller = poller;
         this.detector = detector;
+        memoryDemand = new MemoryDemand(services.directory());
         graph = descriptor.graph();
         sizes = ShardSize.listSizes(descriptor.spec(), graph);
     }
@@ -64,11 +59,19 @@ final class ClusterObserver {
     }
 
     ClusterView createView(RunRecord run, Set<String> poolNames, LoadEstimate load, int nextVersion) {
-        refreshAwaitedWorkers(run);
+        awaitedMachines = memoryDemand.findAwaitedMachines(services.commitLog().getLocalState(), run);
         boolean fitsOnlyInPart = fitsHeapsOnlyInPart();
         var workers = new LinkedHashMap<String, WorkerState>();
+        var latenessNanos = new HashMap<String, Long>();
         for (WorkerReports worker : poller.getWorkers()) {
             String name = worker.getName();
+            latenessNanos.put(
+                    name,
+                    services.directory()
+                            .findWorker(name)
+                            .orElseThrow()
+                            .capacity()
+                            .latenessNanos());
             ExecutorLimits limits = getExecutorLimits(name);
             var replicas = new HashMap<Integer, WorkerState.ReplicaState>();
             worker.getReplicas().forEach(replica -> replicas.put(replica.shard(), describeReplica(worker, replica)));
@@ -98,13 +101,11 @@ final class ClusterObserver {
                 new ClusterView.Requirements(
                         run.submission().getRequiredCopyCount(),
                         run.submission().replicaCount(),
-                        run.getSpec().verifiesAll(),
-                        run.getSpec().awaitsStandbys(),
-                        run.getSpec().prefersStandbys(),
+                        run.getSpec().getPolicy(),
                         run.lifecycle().suspension()),
                 shards,
                 workers,
-                load,
+                load.withTimerLateness(latenessNanos),
                 describeBlobs(run));
     }
 
@@ -136,7 +137,7 @@ final class ClusterObserver {
                 capacity.freeDiskBytes(),
                 poller.containsWorker(workerName)
                         && !poller.getWorker(workerName).hasStorageError(),
-                awaitedWorkerNames.contains(workerName),
+                awaitedMachines.contains(worker.identity().machine()),
                 executorLimits);
     }
 
@@ -144,42 +145,6 @@ final class ClusterObserver {
         Optional<Report.Status> status =
                 poller.containsWorker(workerName) ? poller.getWorker(workerName).getStatus() : Optional.empty();
         return status.map(Report.Status::executorLimits).orElse(ExecutorLimits.UNLIMITED);
-    }
-
-    /** Finds the workers of the other runs whose shortage of memory the standbys could end, or that need the memory of idle ones. */
-    private void refreshAwaitedWorkers(RunRecord ownRun) {
-        ClusterState state = services.commitLog().getLocalState();
-        if (state.sequence() != observedSequence) {
-            observedSequence = state.sequence();
-            runsWithoutMemory = state.runs().stream()
-                    .filter(run -> run.id() != ownRun.id() && run.lifecycle().isActive())
-                    .filter(run -> isStalledForMemory(run) || run.activity().awaitsMemory())
-                    .toList();
-        }
-        awaitedWorkerNames = runsWithoutMemory.stream()
-                .filter(run -> StandbyMemory.mayEndShortage(state, run, listCandidateWorkers(run)))
-                .flatMap(run -> run.activity().workerNames().stream())
-                .collect(Collectors.toCollection(HashSet::new));
-        if (ownRun.lifecycle().isPausedByUser()) {
-            awaitedWorkerNames.addAll(StandbyMemory.findContendedWorkers(
-                    state, services.directory().getUsableWorkers()));
-        }
-    }
-
-    /** A drained worker is the last resort of a stalled run, but no target of an evacuation. */
-    private List<WorkerView> listCandidateWorkers(RunRecord run) {
-        return isStalledForMemory(run)
-                ? services.directory().getWorkerViews().stream()
-                        .filter(WorkerView::isLive)
-                        .toList()
-                : services.directory().getUsableWorkers();
-    }
-
-    private static boolean isStalledForMemory(RunRecord run) {
-        return run.lifecycle()
-                .stall()
-                .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
-                .isPresent();
     }
 
     private WorkerState.ReplicaState describeReplica(WorkerReports worker, Report.ReplicaStatus replica) {
@@ -203,8 +168,8 @@ final class ClusterObserver {
                 .mapToInt(shard -> shard.position().tick())
                 .min()
                 .orElse(0);
-        for (Archive.Snapshot snapshot : run.archive().snapshots().reversed()) {
-            if (snapshot.getTick() < oldestTick) {
+        for (Artifacts.Snapshot snapshot : run.artifacts().snapshots().reversed()) {
+            if (snapshot.getTick() < oldestTick || !snapshot.isResident()) {
                 continue;
             }
             for (int shard = 0; shard < sizes.size(); shard++) {
@@ -212,8 +177,8 @@ final class ClusterObserver {
                         && snapshot.frontier()
                                 .getPosition(shard)
                                 .equals(window.getCommitted().getPosition(shard))
-                        && !isLost.test(snapshot.shards().get(shard))) {
-                    snapshots.put(shard, snapshot.shards().get(shard));
+                        && !isLost.test(snapshot.residentShards().get(shard))) {
+                    snapshots.put(shard, snapshot.residentShards().get(shard));
                 }
             }
         }

@@ -11,6 +11,7 @@ import io.tickgraph.protocol.run.placement.LoadMonitor;
 import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.Planner;
+import io.tickgraph.protocol.run.placement.ReserveRule;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.StandbyMonitor;
 import io.tickgraph.protocol.run.tick.Routing;
@@ -35,6 +36,7 @@ final class PlacementDriver {
     private final ClusterObserver observer;
     private final WorkerPool pool;
     private final LoadMonitor loads;
+    private final UsageMonitor usages;
     private final PlacementPublisher publisher;
     private final ActivityRecorder activity;
     private final StallMonitor stalls;
@@ -47,10 +49,10 @@ final class PlacementDriver {
     private long nextLayoutNanos;
 
     /** The immutable inputs of a plan. */
-    record Request(ClusterView view, Placement previous, Planner.Options options) {
+    record Request(ClusterView view, Placement previous, Planner.Options options, ReserveRule.Usage usage) {
         /** May run on any thread. */
         Round computeRound() {
-            return new Round(view, Planner.planPlacement(view, previous, options));
+            return new Round(view, ReserveRule.planWithReserves(view, previous, options, usage));
         }
     }
 
@@ -80,6 +82,7 @@ final class PlacementDriver {
         loads = new LoadMonitor(ShardSize.listSizes(descriptor.spec(), descriptor.graph()), environment.getNanos());
         publisher = new PlacementPublisher(
                 environment, descriptor.run(), descriptor.spec().getShardCount());
+        usages = new UsageMonitor(services.directory(), descriptor.run().runId());
         activity = new ActivityRecorder(proposer);
     }
 
@@ -108,7 +111,7 @@ final class PlacementDriver {
     }
 
     /** Returns the inputs of the next plan, unless the workers have yet to say what they hold. */
-    Optional<Request> createRequest(Optional<Planner.Audit> audit, boolean mayBalance) {
+    Optional<Request> createRequest(Optional<Planner.Audit> audit, boolean mayBalance, long tickNanos) {
         if (lastRound.isEmpty() && pool.awaitsWorkers()) {
             stalls.recordAbsentHolders(pool.listShardsWithoutLiveHolders());
             return Optional.empty();
@@ -136,6 +139,9 @@ final class PlacementDriver {
         if (isExhaustive && isMaintenanceDue) {
             observer.refreshTopologyHolders();
         }
+        if (isMaintenanceDue) {
+            usages.updateUsage(proposer.getCluster(), tickNanos, nowNanos);
+        }
         boolean hasNewLoads = isMaintenanceDue
                 && loads.updateEstimate(
                         name -> observer.getResources(name, run.id()).coreCount(), nowNanos);
@@ -154,7 +160,8 @@ final class PlacementDriver {
                         audit,
                         isExhaustive,
                         isMaintenanceDue,
-                        Optional.of(MigrationPolicy.DEFAULT).filter(_ -> hasNewLoads && mayBalance))));
+                        Optional.of(MigrationPolicy.DEFAULT).filter(_ -> hasNewLoads && mayBalance)),
+                usages.getUsage()));
     }
 
     /** Publishes the plan. Since its request, no other may have been published and no commit proposed. */
@@ -180,14 +187,18 @@ final class PlacementDriver {
                 () -> HeapShortage.describeShortage(view).orElse(""));
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
 
+        detector.setPrimaryNames(plan.placement().findPrimaryNames());
         if (activity.recordPromotions(
                 view, previous, plan, window.getCompleted().tick())) {
             nextLayoutNanos = nowNanos;
         }
         if (nowNanos - nextMaintenanceNanos >= 0) {
             nextMaintenanceNanos = nowNanos + view.timing().maintenanceIntervalNanos();
-            pool.adjustPool(plan, strandedPrimaries.hasStrandedPrimary());
-            if (view.requirements().prefersStandbys()) {
+            pool.growPool(view.load());
+            pool.adjustPool(
+                    plan,
+                    strandedPrimaries.hasStrandedPrimary() || EvacuationMonitor.lacksTarget(view, plan.placement()));
+            if (view.requirements().policy().allowsDeferral()) {
                 standbys.recordPlacement(view, plan.placement(), window.computeMeanTickNanos());
             }
         }

@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where plans are computed. While ticks are running, that is a compute thread, because a plan of the
- * main job takes as long as a tick. Otherwise the run may be waiting for the plan, and the event loop computes it.
+ * main job takes as long as a tick. Otherwise the run may be waiting for the plan, and the event loop computes it,
+ * except for the first plan of a large run: in code that is not yet compiled, that outlasts the coordinator's heartbeats.
  */
 final class PlanScheduler {
     /** A periodic plan leaves the event loop to other runs for this many times its own duration there. */
     private static final int IDLE_NANOS_PER_PLAN_NANO = 4;
+
+    private static final int MIN_LARGE_RUN_SHARD_COUNT = 128;
 
     private final Environment environment;
     private final PlacementTiming timing;
@@ -29,6 +32,7 @@ final class PlanScheduler {
     private boolean isScheduled;
     private boolean isUrgentPlanDue;
     private long lastPlanNanos;
+    private long requestCount;
 
     /** The duration of the last plan that the event loop computed. Limited, since it may include a pause of the process. */
     private long loopPlanNanos;
@@ -74,7 +78,8 @@ final class PlanScheduler {
         long intervalNanos = isTickRunning.getAsBoolean()
                 ? timing.planIntervalNanos() * 5 / 4
                 : Math.max(timing.idlePlanIntervalNanos(), (1 + IDLE_NANOS_PER_PLAN_NANO) * loopPlanNanos);
-        if (environment.getNanos() - lastPlanNanos >= intervalNanos) {
+        boolean isComputingFirstPlan = requestCount == 1 && isComputing();
+        if (environment.getNanos() - lastPlanNanos >= intervalNanos && !isComputingFirstPlan) {
             startPlan();
         }
     }
@@ -98,7 +103,9 @@ final class PlanScheduler {
         if (request == null) {
             return;
         }
-        if (usesEventLoop) {
+        boolean isFirstOfLargeRun =
+                ++requestCount == 1 && request.previous().shards().size() >= MIN_LARGE_RUN_SHARD_COUNT;
+        if (usesEventLoop && !isFirstOfLargeRun) {
             applyPlan.accept(request.computeRound(), environment.getNanos() - lastPlanNanos);
             loopPlanNanos = Math.min(environment.getNanos() - lastPlanNanos, SECOND_NANOS);
             return;

@@ -10,14 +10,13 @@ import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
-import io.tickgraph.protocol.run.archive.Archiver;
-import io.tickgraph.protocol.run.archive.Auditor;
+import io.tickgraph.protocol.run.artifact.ArtifactWriter;
 import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
 import io.tickgraph.protocol.run.placement.ClusterView;
-import io.tickgraph.protocol.run.placement.Placement;
+import io.tickgraph.protocol.run.placement.EvacuationPacer;
 import io.tickgraph.protocol.run.placement.ShardMember;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.tick.Barrier;
@@ -27,13 +26,15 @@ import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.ReleaseGate;
 import io.tickgraph.protocol.run.tick.Routing;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
-import io.tickgraph.protocol.run.tick.StandbyRule;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.run.verification.Auditor;
+import io.tickgraph.protocol.run.verification.FaultHandler;
+import io.tickgraph.protocol.run.verification.GraphChecks;
+import io.tickgraph.protocol.run.verification.VerificationTracker;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.FaultyMachines;
 import io.tickgraph.protocol.state.Frontier;
-import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import java.util.ArrayList;
@@ -62,7 +63,9 @@ public final class RunCoordinator {
     private final Jobs jobs;
     private final ReleaseGate gate;
     private final CommitRule commitRule;
-    private final StandbyRule standbyRule;
+    private final VerificationTracker verification;
+    private final GraphChecks graphChecks;
+    private final FaultHandler faults;
     private final CommitTracker commits;
     private final FailureDetector detector;
     private final WorkerPoller poller;
@@ -70,18 +73,23 @@ public final class RunCoordinator {
     private final PlanScheduler plans;
     private final StallMonitor stalls;
     private final Auditor auditor;
-    private final Archiver archiver;
+    private final ArtifactWriter artifactWriter;
     private final TickTimes tickTimes;
     private final TickTrace trace;
+    private final EvacuationPacer evacuationPacer = new EvacuationPacer();
     private RunPhase phase = RunPhase.DISCOVERING;
 
-    private BitSet localReplayShards = new BitSet();
     private boolean hasWrongTotals;
     private boolean hasNewStatus;
     private long lastReleaseNanos;
 
     public RunCoordinator(RunServices processServices, ClusterState cluster, RunRecord run) {
-        scope = new TaskScope(processServices.environment());
+        scope = new TaskScope(
+                processServices.environment(),
+                processServices
+                        .environment()
+                        .getSettings()
+                        .scaleForRun(run.getSpec().getShardCount()));
         RunServices services = processServices.withEnvironment(scope);
         spec = run.getSpec();
         epoch = new RunEpoch(run.id(), run.ownership().epoch());
@@ -107,13 +115,14 @@ public final class RunCoordinator {
             proposer.failRun(committed.tick() + 1, exception.getMessage());
         }
         window = new TickWindow(committed);
-        barrier = new Barrier(scope, epoch, plan, window, globals, new BarrierHost());
+        barrier = new Barrier(scope, epoch, plan, window, globals, cluster.formatVersion(), new BarrierHost());
         jobs = new Jobs(scope, epoch);
         gate = new ReleaseGate(window, scope.getNanos());
-        commitRule = new CommitRule(window, spec.verifiesAll(), spec.replaysAll());
-        standbyRule = new StandbyRule(
-                window, commitRule, run.activity().events(), this::recordVerificationEvent, scope.getNanos());
-        commits = new CommitTracker(scope, window, spec.hashesPositions());
+        commitRule = new CommitRule(window, spec.getPolicy());
+        verification = new VerificationTracker(scope, proposer, window, commitRule, new MemberReports());
+        graphChecks = new GraphChecks(scope, spec.getPolicy(), window, commitRule, this::listConfirmations);
+        faults = new FaultHandler(proposer);
+        commits = new CommitTracker(scope, window, cluster.hasReproduciblePositions(run));
         detector = new FailureDetector(scope, run.id(), this::requestPlan);
         FaultyMachines faultyMachines =
                 FaultyMachines.findInDiscards(run.progress().discards());
@@ -124,10 +133,10 @@ public final class RunCoordinator {
                 run.submission().replicaCount());
         updateThrowingMachine(run);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
-        stalls = new StallMonitor(services, proposer);
+        stalls = new StallMonitor(services, proposer, faults);
         placements = new PlacementDriver(services, descriptor, proposer, window, poller, detector, stalls);
         auditor = new Auditor(scope, this::startPrimaryReplay);
-        archiver = new Archiver(scope, proposer, window, jobs, services.blobs(), services.directory());
+        artifactWriter = new ArtifactWriter(scope, proposer, window, jobs, services.blobs(), services.directory());
         tickTimes = new TickTimes(scope);
         trace = new TickTrace(processServices.environment(), run.id());
         plans = new PlanScheduler(
@@ -152,7 +161,7 @@ public final class RunCoordinator {
 
     public void stop() {
         trace.flushLines();
-        archiver.cancelReplication();
+        artifactWriter.cancelReplication();
         scope.close(() -> {});
     }
 
@@ -178,14 +187,7 @@ public final class RunCoordinator {
             case Report.TickReport tickReport -> barrier.handleReport(tickReport);
             case Report.Status status -> checkStatus(status);
             case Report.JobResult result -> jobs.handleResult(result);
-            case Report.Corruption corruption ->
-                proposer.addEvent(
-                        RunEvent.Type.CORRUPTION,
-                        corruption.shard(),
-                        corruption.tick(),
-                        corruption.tick(),
-                        report.sender().workerName(),
-                        corruption.detail());
+            case Report.Corruption corruption -> faults.handleCorruption(corruption);
         }
         releaseTicks();
     }
@@ -200,7 +202,7 @@ public final class RunCoordinator {
     }
 
     private RunPhase getPhase() {
-        return proposer.hasFault() || hasWrongTotals ? RunPhase.FAULTED : phase;
+        return proposer.hasFault() || hasWrongTotals || graphChecks.holdsFault() ? RunPhase.FAULTED : phase;
     }
 
     private boolean mayAdvance() {
@@ -240,7 +242,7 @@ public final class RunCoordinator {
         return barrier.isIdle()
                 && window.getCompleted().tick() < spec.finalTick()
                 && mayAdvance()
-                && !archiver.blocksRelease();
+                && !artifactWriter.blocksRelease();
     }
 
     private void proposeUpdate() {
@@ -254,35 +256,39 @@ public final class RunCoordinator {
         if (getPhase() == RunPhase.OPERATIONAL || getPhase() == RunPhase.BLOCKED) {
             raisesReplicaCount =
                     placements.recordLayoutIfDue(this::getPendingShards, scope.getNanos() - lastReleaseNanos);
-            archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
+            boolean isVerified =
+                    spec.getPolicy().verifiesEveryTick() ? !verification.hasDeferredTicks() : auditor.isFinished();
+            artifactWriter.startDueJobs(isVerified, verification.delaysRetirement(), stalls.getStalledNanos());
         }
         if (isCommitDue
                 && hasNewStatus
                 && !raisesReplicaCount
                 && !proposer.hasLargeSnapshot()
-                && !plans.isComputing()
-                && mayAdvance()) {
-            hasNewStatus = false;
-            int copyCount = proposer.getRun().submission().getRequiredCopyCount();
-            int tick = commitRule.findCommittableTick(
-                    this::listConfirmations, copyCount, detector.getTimeoutNanos(), scope.getNanos());
-            StandbyRule.Limit limit = spec.prefersStandbys()
-                    ? standbyRule.limitCommit(tick, this::listConfirmations, scope.getNanos())
-                    : new StandbyRule.Limit(tick, 0);
-            if (limit.lastTick() > window.getCommitted().tick()) {
-                proposer.addChange(commits.startCommit(
-                        limit.lastTick(),
-                        limit.verifiedTickCount(),
-                        proposer.getLiveRunCount(),
-                        tickTimes.computeNormalNanos()));
+                && !plans.isComputing()) {
+            if (mayAdvance() || (verification.hasDeferredTicks() && getPhase() != RunPhase.FAULTED)) {
+                hasNewStatus = false;
+                verification.updateShards();
+                if (mayAdvance()) {
+                    proposeCommit();
+                }
+                verification.proposeVerifiedTicks();
             }
         }
         proposer.proposeChanges();
     }
 
-    private void recordVerificationEvent(String detail) {
-        int tick = window.getCommitted().tick() + 1;
-        proposer.addEvent(RunEvent.Type.VERIFICATION, -1, tick, tick, "", detail);
+    private void proposeCommit() {
+        int copyCount = proposer.getRun().submission().getRequiredCopyCount();
+        int tick = graphChecks.limitCommit(verification.limitCommit(commitRule.findCommittableTick(
+                this::listConfirmations, copyCount, detector.getTimeoutNanos(), scope.getNanos())));
+        if (tick > window.getCommitted().tick()) {
+            proposer.addChange(commits.startCommit(
+                    tick,
+                    verification.countAgreedTicks(tick),
+                    spec.getPolicy().allowsDeferral(),
+                    proposer.getLiveRunCount(),
+                    tickTimes.computeNormalNanos()));
+        }
     }
 
     private BitSet getPendingShards() {
@@ -305,6 +311,7 @@ public final class RunCoordinator {
                         replica.durable(),
                         executorTick,
                         replica.reproducedTick(),
+                        replica.graphVerifiedTick(),
                         !health.hasImpairment(WorkerHealth.Impairment.DISK)));
             }
         }
@@ -320,13 +327,13 @@ public final class RunCoordinator {
                         pollId,
                         window.getCommitted().tick(),
                         window.getCompleted().tick(),
-                        proposer.getRun().archive().sealedTick(),
-                        localReplayShards,
+                        proposer.getRun().artifacts().sealedTick(),
+                        verification.createOrder(graphChecks),
                         isBarrierAwaitingCommit()));
     }
 
     private boolean isBarrierAwaitingCommit() {
-        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || archiver.awaitsSeal();
+        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || artifactWriter.awaitsSeal();
     }
 
     private void checkStatus(Report.Status status) {
@@ -336,9 +343,14 @@ public final class RunCoordinator {
         status.replicas()
                 .forEach(replica -> barrier.checkPosition(worker.getName(), replica.shard(), replica.durable()));
         status.fault()
-                .filter(fault ->
-                        fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(worker, fault))
-                .ifPresent(fault -> reportFault(fault, worker.getName()));
+                .filter(fault -> !fault.kind().isAmbiguous()
+                        || spec.getPolicy().checksDeterminism()
+                        || concernsCommittedHistory(worker, fault))
+                .ifPresent(fault -> graphChecks.diagnoseFault(
+                        fault,
+                        worker.getName().equals(getPrimaryName(fault)),
+                        () -> reportFault(fault, worker.getName())));
+        graphChecks.handleStatus();
     }
 
     /** A former primary may hold its own version of a tick that others have committed. That replica gets replaced. */
@@ -349,14 +361,18 @@ public final class RunCoordinator {
                 || window.contains(fault.shard(), replica.durable());
     }
 
+    private String getPrimaryName(Report.Fault fault) {
+        return fault.shard() < 0 ? "" : placements.getPlacement().getPrimaryName(fault.shard());
+    }
+
     private void reportFault(Report.Fault fault, String workerName) {
-        String primaryName = fault.shard() < 0 ? "" : placements.getPlacement().getPrimaryName(fault.shard());
+        String primaryName = getPrimaryName(fault);
         List<NodeIdentity> executors = Stream.of(workerName, primaryName)
                 .distinct()
                 .takeWhile(poller::containsWorker)
                 .map(name -> poller.getWorker(name).getIdentity())
                 .toList();
-        proposer.reportFault(
+        faults.reportFault(
                 fault,
                 primaryName.isEmpty() || primaryName.equals(workerName)
                         ? workerName
@@ -380,33 +396,22 @@ public final class RunCoordinator {
         boolean mayBalance = !gate.isLogBound() && window.getCompleted().tick() < spec.finalTick();
         return getPhase() == RunPhase.FAULTED
                 ? Optional.empty()
-                : placements.createRequest(auditor.getAudit(), mayBalance);
+                : placements.createRequest(auditor.getAudit(), mayBalance, tickTimes.computeNormalNanos());
     }
 
     private void applyPlan(PlacementDriver.Round round, long loopNanos) {
         long startNanos = scope.getNanos();
         placements.applyRound(round);
         phase = round.plan().isOperational() && !stalls.blocksCommits() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
-        if (spec.replaysAll()) {
-            Placement placement = round.plan().placement();
-            BitSet repeatedShards = placement.findUnaccompaniedShards();
-            if (spec.repeatsFirstShard()) {
-                repeatedShards.set(0);
-            }
-            commitRule.setRepeatedShards(repeatedShards);
-            localReplayShards = spec.verifiesAll() ? new BitSet() : round.view().findShardsWithoutStandby(placement);
-            localReplayShards.or(repeatedShards);
-        }
-        if (spec.prefersStandbys()) {
-            standbyRule.setAwaitedShards(
-                    round.view().findShardsWithSecondExecutor(round.plan().placement()));
-        }
+        verification.handlePlacement(round.view(), round.plan().placement());
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);
         jobs.setRouting(routing);
         updateReleaseGate(round.view());
+        gate.setLastTick(evacuationPacer.computeLastTick(
+                round.view(), round.plan().placement(), window.getCompleted().tick()));
         gate.setExecutedTick(round.view().findLastExecutedTick(round.plan().placement()));
-        if (mayAdvance()) {
+        if (mayAdvance() && !spec.getPolicy().verifiesEveryTick()) {
             auditor.advanceAudit(
                     round.view(),
                     round.plan().placement(),
@@ -425,13 +430,28 @@ public final class RunCoordinator {
                 .filter(worker ->
                         worker.health().isHealthy() && !worker.replicas().isEmpty())
                 .mapToLong(worker -> worker.resources().freeDiskBytes()));
-        archiver.setFreeDiskBytes(gate.getFreeDiskBytesPerCopy());
+        artifactWriter.setFreeDiskBytes(gate.getFreeDiskBytesPerCopy());
         view.getWorkers().stream()
                 .filter(worker ->
                         worker.health().isAvailable() && !worker.replicas().isEmpty())
                 .mapToLong(worker -> worker.resources().heapBytes())
                 .min()
-                .ifPresent(archiver::setHeapBytes);
+                .ifPresent(artifactWriter::setHeapBytes);
+    }
+
+    private final class MemberReports implements VerificationTracker.Reports {
+        @Override
+        public List<CommitRule.Confirmation> listConfirmations(int shard) {
+            return RunCoordinator.this.listConfirmations(shard);
+        }
+
+        @Override
+        public boolean defersReplay(int shard) {
+            String primaryName = placements.getPlacement().getPrimaryName(shard);
+            Report.ReplicaStatus replica =
+                    primaryName.isEmpty() ? null : poller.getWorker(primaryName).findReplica(shard);
+            return replica != null && replica.defersReplay();
+        }
     }
 
     private final class BarrierHost implements Barrier.Host {
@@ -444,7 +464,7 @@ public final class RunCoordinator {
         public void handleCompletedTick(TickMeasurement measurement) {
             tickTimes.recordTick(measurement.tick());
             trace.recordTick(measurement);
-            archiver.handleCompletedTick(measurement);
+            artifactWriter.handleCompletedTick(measurement);
             if (placements.recordTick(measurement)) {
                 requestPlan(true);
             }
@@ -457,10 +477,12 @@ public final class RunCoordinator {
 
         @Override
         public void handleMismatch(int shard, int tick, String workerName, String observation) {
-            Report.Fault fault = Report.Fault.createDifference(shard, tick, observation, spec.replaysAll());
-            if (shard < 0 && proposer.hasBuiltInStandbys()) {
+            Report.Fault fault = Report.Fault.createDifference(shard, tick, observation);
+            if (shard < 0 && spec.getPolicy().attributesDifferencesToMachines()) {
                 hasWrongTotals = true;
-                scope.schedule(STANDBY_REPORT_TIMEOUT_NANOS, () -> reportFault(fault, workerName));
+                scope.schedule(
+                        STANDBY_REPORT_TIMEOUT_NANOS,
+                        () -> graphChecks.diagnoseFault(fault, false, () -> reportFault(fault, workerName)));
             } else {
                 reportFault(fault, workerName);
             }

@@ -6,6 +6,8 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.admission.DiskEstimate;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.run.verification.FaultHandler;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
@@ -16,10 +18,12 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.verification.FaultKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -38,15 +42,18 @@ final class StallMonitor {
     private final RunServices services;
     private final Environment environment;
     private final RunUpdateProposer proposer;
+    private final FaultHandler faults;
     private Optional<Stall> reported;
     private long lastHealthyNanos;
     private long lastReplicatedNanos;
     private long nextCommandNanos;
     private long nextSizeCheckNanos;
+    private long adoptionSequence;
     private boolean exceedsSizeLimit;
     private boolean hasStorageStall;
 
-    StallMonitor(RunServices services, RunUpdateProposer proposer) {
+    StallMonitor(RunServices services, RunUpdateProposer proposer, FaultHandler faults) {
+        this.faults = faults;
         this.services = services;
         this.proposer = proposer;
         environment = services.environment();
@@ -113,7 +120,7 @@ final class StallMonitor {
         }
         boolean isLost = shortages.containsKey(Stall.Resource.REPLICA);
         if (isLost) {
-            shortages.getOrDefault(Stall.Resource.REPLICA, List.of()).forEach(this::checkRecomputation);
+            checkRecomputation(shortages.getOrDefault(Stall.Resource.REPLICA, List.of()));
         } else {
             lastReplicatedNanos = nowNanos;
         }
@@ -122,9 +129,7 @@ final class StallMonitor {
             if (nowNanos - lastReplicatedNanos > environment.getSettings().run().recomputeDelayNanos()) {
                 requestRecomputation();
             } else if (shortages.isEmpty() && !proposer.getRun().lifecycle().isSuspended()) {
-                proposer.getCluster().getRecomputations(proposer.getRun().id()).stream()
-                        .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
-                        .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
+                deleteRecoveries(_ -> true);
             }
         }
     }
@@ -139,28 +144,54 @@ final class StallMonitor {
                 >= environment.getSettings().run().stallDelayNanos();
     }
 
-    private void checkRecomputation(int shard) {
-        Frontier committed = proposer.getRun().progress().frontier().orElse(null);
-        if (committed != null
-                && proposer.getRun()
-                        .archive()
-                        .findSnapshot(committed.tick())
-                        .filter(snapshot ->
-                                !snapshot.frontier().getPosition(shard).equals(committed.getPosition(shard)))
-                        .isPresent()) {
+    /** Handles a snapshot of the committed tick from which one of {@code lostShards} cannot start, since it has another position. */
+    private void checkRecomputation(List<Integer> lostShards) {
+        RunRecord run = proposer.getRun();
+        Frontier committed = run.progress().frontier().orElse(null);
+        Artifacts.Snapshot snapshot =
+                run.artifacts().findSnapshot(run.getCommittedTick()).orElse(null);
+        if (committed == null || snapshot == null || !snapshot.isResident()) {
+            return;
+        }
+        int shard = lostShards.stream()
+                .filter(lost -> !snapshot.frontier().getPosition(lost).equals(committed.getPosition(lost)))
+                .findFirst()
+                .orElse(-1);
+        if (shard < 0) {
+            return;
+        }
+        if (proposer.getCluster().hasReproduciblePositions(run)
+                || !snapshot.frontier().hasSameDigests(committed)) {
             String cause = "a recomputation differs from the committed history; the model is not deterministic";
-            proposer.reportFault(
-                    new Report.Fault(
-                            shard, committed.getPosition(shard).tick(), cause, Report.Fault.Kind.UNCONFIRMED, true),
-                    "");
+            faults.reportFault(
+                    new Report.Fault(shard, committed.getPosition(shard).tick(), cause, FaultKind.DIFFERENCE),
+                    "",
+                    List.of());
+        } else if (!services.isSnapshotMissing().test(snapshot) && proposer.isApplied(adoptionSequence)) {
+            adoptionSequence = proposer.addChange(new RunChange.AdoptSnapshot(committed.tick()));
         }
     }
 
     private void requestRecomputation() {
         RunRecord run = proposer.getRun();
+        deleteRecoveries(this::skipsAvailableSnapshot);
         var purpose = new Submission.Recomputation(run.id(), Submission.Goal.RECOVERY, 0);
         proposeCommand(new Command.Recompute(purpose, run.getCommittedTick())
-                .skipMissingSnapshots(run, services.blobs()::isMissing));
+                .skipMissingSnapshots(run, services.isSnapshotMissing()));
+    }
+
+    /** Returns whether {@code recovery} is still before a snapshot whose holders were absent at its start, and have returned. */
+    private boolean skipsAvailableSnapshot(RunRecord recovery) {
+        return recovery.submission().recomputation().orElseThrow().missingSnapshotTicks().stream()
+                .filter(tick -> tick > recovery.getCommittedTick())
+                .flatMap(tick -> proposer.getRun().artifacts().findSnapshot(tick).stream())
+                .anyMatch(snapshot -> !services.isSnapshotMissing().test(snapshot));
+    }
+
+    private void deleteRecoveries(Predicate<RunRecord> isObsolete) {
+        proposer.getCluster().getRecomputations(proposer.getRun().id()).stream()
+                .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY) && isObsolete.test(run))
+                .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
     }
 
     private void proposeCommand(Command command) {
@@ -191,8 +222,10 @@ final class StallMonitor {
         long[] replicaBytes = DiskEstimate.estimateReplicaBytes(spec);
         return switch (resource) {
             case REPLICA ->
-                "No reachable worker has a current replica of " + names
-                        + ". The run resumes when one returns, or when the state has been recomputed.";
+                proposer.getCluster().awaitsUpgrade(proposer.getRun())
+                        ? "An upgrade has discarded the run's logs and checkpoints. It resumes when its state at the committed tick has been recomputed from the latest snapshot."
+                        : "No reachable worker has a current replica of " + names
+                                + ". The run resumes when one returns, or when the state has been recomputed.";
             case INPUT ->
                 "No reachable process has the graph file or model jar of " + names
                         + ". Restart one that has it, or upload it again.";
@@ -209,7 +242,7 @@ final class StallMonitor {
                                         + graph.shards().get(shard).sizeBytes())
                         + "). Add a worker or free disk space.";
             case COMMIT_LOG ->
-                "The run's tick summaries have not yet left the commit log. If this lasts, free disk space on the coordinators.";
+                "The run's tick summaries or snapshot manifests have not yet left the commit log. If this lasts, free disk space on the coordinators.";
             case MACHINE ->
                 "Too few machines have a reachable worker to execute and replicate " + names
                         + ". Start a worker on another machine, or drain the workers that will not return.";

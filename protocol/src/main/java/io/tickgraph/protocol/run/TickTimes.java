@@ -31,8 +31,11 @@ final class TickTimes {
         previousNanos = nowNanos;
     }
 
-    /** Returns the mean of the latest durations, without outliers. Requires a recorded tick. */
+    /** Returns the mean of the latest durations, without outliers, or 0 if there are none. */
     long computeNormalNanos() {
+        if (times.isEmpty()) {
+            return 0;
+        }
         long[] durations = times.reversed().stream()
                 .limit(RECENT_TICK_COUNT)
                 .mapToLong(TickTime::durationNanos)

@@ -36,6 +36,7 @@ final class TickTrace {
     private final long epochOffsetNanos;
     private final Map<String, String> lastDescriptions = new HashMap<>();
     private List<ShardAssignment> lastAssignments = List.of();
+    private long lastLatenessNanos;
     private List<Line> lines = new ArrayList<>();
 
     /** {@code text} is evaluated outside the event loop. */
@@ -44,6 +45,7 @@ final class TickTrace {
     TickTrace(Environment environment, long runId) {
         this.environment = environment;
         this.runId = runId;
+        lastLatenessNanos = environment.getNanos() - SECOND_NANOS;
         epochOffsetNanos = environment.getEpochMillis() * MILLISECOND_NANOS - environment.getNanos();
         addLine(environment.getNanos(), () -> "epoch");
     }
@@ -94,6 +96,10 @@ final class TickTrace {
             if (!text.equals(lastDescriptions.put(worker.name(), text))) {
                 addLine(view.nowNanos(), () -> text);
             }
+        }
+        if (view.nowNanos() - lastLatenessNanos >= SECOND_NANOS) {
+            lastLatenessNanos = view.nowNanos();
+            addLine(view.nowNanos(), () -> describeLateness(view));
         }
         for (ShardAssignment assignment : placement.shards()) {
             if (lastAssignments.isEmpty()
@@ -154,6 +160,13 @@ final class TickTrace {
                 report.computeNanos() / MICROSECOND_NANOS,
                 report.encodeNanos() / MICROSECOND_NANOS,
                 shards);
+    }
+
+    private static String describeLateness(ClusterView view) {
+        return view.getWorkers().stream()
+                .map(worker -> (long) view.load().getTimerLatenessNanos(worker.name()) / MICROSECOND_NANOS + ":"
+                        + worker.name())
+                .collect(Collectors.joining(" ", "lateness ", ""));
     }
 
     private static String describeAssignment(ClusterView view, ShardAssignment assignment) {

@@ -3,18 +3,21 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.PlacementTiming;
+import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.admission.AdmissionPlanner;
 import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
+import io.tickgraph.protocol.run.placement.LoadEstimate;
 import io.tickgraph.protocol.run.placement.Planner;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +31,12 @@ import java.util.stream.Stream;
 final class WorkerPool {
     private static final long RESERVE_RETENTION_NANOS = 10 * SECOND_NANOS;
     private static final int RESERVES_PER_ROUND = 32;
+
+    /** Pools do not shrink, so a burst of work must not enlarge one. */
+    private static final long MIN_MEASURED_NANOS = 15 * SECOND_NANOS;
+
+    /** With two thirds of the useful machines, a tick takes only 8% longer. */
+    private static final double MIN_GROWTH_FACTOR = 1.5;
 
     private final RunServices services;
     private final RunUpdateProposer proposer;
@@ -141,9 +150,13 @@ final class WorkerPool {
                                 < timing.discoveryNanos());
     }
 
-    /** Replaces expired workers, takes on new machines, and polls further workers while the pool does not suffice. */
-    void adjustPool(Planner.Plan plan, boolean hasStrandedPrimary) {
-        boolean hasShortage = hasStrandedPrimary || !plan.shortages().isEmpty();
+    /**
+     * Replaces expired workers, takes on new machines, and polls further workers while the pool does not suffice.
+     *
+     * @param hasBlockedPrimary whether a primary must leave its worker, and no polled worker can take it
+     */
+    void adjustPool(Planner.Plan plan, boolean hasBlockedPrimary) {
+        boolean hasShortage = hasBlockedPrimary || !plan.shortages().isEmpty();
         long nowNanos = services.environment().getNanos();
         poolNames.removeIf(name -> isExpired(name, nowNanos));
         poolNames.forEach(poller::addWorker);
@@ -171,6 +184,8 @@ final class WorkerPool {
                                     && !excludedMachines.contains(worker.machine()),
                             RESERVES_PER_ROUND)
                     .forEach(poller::addWorker);
+            // A drained worker may have the missing replica. Its drain waits until the run knows that.
+            findWorkers(_ -> true).filter(services.directory()::isDrained).forEach(poller::addWorker);
         } else if (nowNanos - lastShortageNanos > RESERVE_RETENTION_NANOS) {
             poller.getWorkers().stream()
                     .filter(worker -> !poolNames.contains(worker.getName())
@@ -186,12 +201,40 @@ final class WorkerPool {
         findWorkersWithExecutors().filter(name -> !poller.containsWorker(name)).forEach(poller::addWorker);
     }
 
+    /**
+     * Adds idle machines if the measured ticks are heavier than the graph's size predicted. The runs in the queue come first,
+     * since a machine gains them more.
+     */
+    void growPool(LoadEstimate load) {
+        int usefulCount = WorkerSelector.getUsefulMachineCount(
+                graph, Arrays.stream(load.shardNanos()).sum());
+        if (load.measuredNanos() >= MIN_MEASURED_NANOS
+                && usefulCount > MIN_GROWTH_FACTOR * poolNames.size()
+                && poolNames.stream().allMatch(poller::containsWorker)
+                && !AdmissionPlanner.hasWaitingRuns(proposer.getCluster())
+                && isOldestRun()) {
+            addWorkers(createSelector().selectIdleWorkers(graph, poolNames, usefulCount - poolNames.size()));
+        }
+    }
+
+    /** Two runs that grow at once would take the same machines. */
+    private boolean isOldestRun() {
+        return proposer.getCluster().getLiveRuns().stream()
+                .noneMatch(run -> run.id() < proposer.getRun().id()
+                        && !run.lifecycle().phase().isTerminal());
+    }
+
     private Stream<String> findWorkersWithExecutors() {
+        return findWorkers(usage -> usage.memoryBytes() > 0);
+    }
+
+    /** Returns the live workers that have files or executors of the run, and whose use of them satisfies {@code condition}. */
+    private Stream<String> findWorkers(Predicate<WorkerCapacity.RunUsage> condition) {
         long runId = proposer.getRun().id();
         return services.directory().getWorkerViews().stream()
                 .filter(worker -> worker.isLive()
                         && worker.capacity().runs().stream()
-                                .anyMatch(usage -> usage.runId() == runId && usage.memoryBytes() > 0))
+                                .anyMatch(usage -> usage.runId() == runId && condition.test(usage)))
                 .map(worker -> worker.identity().name());
     }
 
@@ -210,7 +253,10 @@ final class WorkerPool {
                 selector.extendPool(run, getGraph(run), run.activity().workerNames());
             }
         }
-        List<String> addedNames = selector.extendPool(proposer.getRun(), graph, poolNames);
+        addWorkers(selector.extendPool(proposer.getRun(), graph, poolNames));
+    }
+
+    private void addWorkers(List<String> addedNames) {
         if (!addedNames.isEmpty()) {
             int maxCount = AdmissionPlanner.limitMachineCount(
                     proposer.getCluster(),

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * @param fenceSequence the sequence at which every key that is not in {@code fences} counts as fenced
  * @param nextRunId every lower id belongs to a run that exists or was deleted
  * @param runs ascending by id, including internal runs, but not those in {@code catalog}
- * @param formatVersion the highest format version of the applied commands, with 0 for version 1
+ * @param formatVersion the highest format version of the applied commands; version 1 stored 0
  * @param fences the most recently fenced keys, oldest first
  * @param auditLog the most recent entries, oldest first
  * @param workers ascending by name; empty before format version 4. See {@link WorkerRegistry}
@@ -82,7 +83,7 @@ public record ClusterState(
 
     /** Returns whether all commands so far have format version 1, whose rules then apply. */
     public boolean isVersionOne() {
-        return formatVersion == 0;
+        return formatVersion < 2;
     }
 
     /** Returns whether all commands so far have format version 1 or 2, whose rules then apply. */
@@ -93,6 +94,32 @@ public record ClusterState(
     /** Returns whether all commands so far have format version 1, 2 or 3, whose rules then apply. */
     public boolean isBeforeVersionFour() {
         return formatVersion < 4;
+    }
+
+    /** Returns whether all commands so far have a format version up to 4, whose rules then apply. */
+    public boolean isBeforeVersionFive() {
+        return formatVersion < 5;
+    }
+
+    /**
+     * Returns whether every execution of {@code run} gives the same log positions, so that its tick summaries hash them. Each
+     * position depends on all earlier ones, and no release reproduces the bytes of another, so tick 0 decides.
+     */
+    public boolean hasReproduciblePositions(RunRecord run) {
+        return StoredVersion.isAfterThirdVersion(
+                        run.getSpec().listLineage().getLast().scenarioJson())
+                && (isBeforeVersionFive() || run.progress().firstFormatVersion() == formatVersion);
+    }
+
+    /** Returns whether the live {@code run} has neither committed a tick nor adopted a snapshot since an upgrade. */
+    public boolean awaitsUpgrade(RunRecord run) {
+        return !isBeforeVersionFive()
+                && run.lifecycle().isLive()
+                && Progress.Discard.findFirstValidGeneration(run.progress().discards()) > 0
+                && run.progress()
+                        .frontier()
+                        .filter(frontier -> frontier.formatVersion() < formatVersion)
+                        .isPresent();
     }
 
     /** Returns the approximate encoded size of the runs and graphs. */
@@ -181,7 +208,7 @@ public record ClusterState(
             return this;
         }
         var newRuns = new ArrayList<>(runs);
-        RunRecord changed = run.withChangeSequence(isVersionOne() ? 0 : sequence);
+        RunRecord changed = Residency.evictCopies(run).withChangeSequence(isVersionOne() ? 0 : sequence);
         if (previous == null) {
             newRuns.add(findInsertionIndex(run.id()), changed);
         } else {

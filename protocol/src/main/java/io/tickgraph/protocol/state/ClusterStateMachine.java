@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 /** Applies commands to the {@link ClusterState}, and defines the stored form of both. */
 public final class ClusterStateMachine implements StateMachine<ClusterState, Command> {
 
+    /** Also covers messages, batches, log records, checkpoints and position hashes; see {@link Upgrades}. */
+    public static final int FORMAT_VERSION = VersionedCodec.FORMAT_VERSION;
+
     private static final VersionedCodec<ClusterState> STATE_CODEC = new VersionedCodec<>(ClusterState.class);
     private static final VersionedCodec<Command> COMMAND_CODEC = new VersionedCodec<>(Command.class);
 
@@ -23,12 +26,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     @Override
     public ClusterState apply(ClusterState previous, Command command) {
         ClusterState state = previous.incrementSequence(
-                switch (command) {
-                    case Command.FromVersionOne _ -> 0;
-                    case Command.FromVersionTwo _ -> 2;
-                    case Command.FromVersionThree _ -> 3;
-                    default -> VersionedCodec.FORMAT_VERSION;
-                });
+                command instanceof Command.FromVersion stored ? stored.formatVersion() : FORMAT_VERSION);
         if (previous.isVersionOne() && !state.isVersionOne()) {
             for (RunRecord run : previous.runs()) {
                 state = SuspectTick.markRelatives(state, run);
@@ -37,14 +35,15 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         if (previous.isBeforeVersionFour() && !state.isBeforeVersionFour()) {
             state = WorkerRegistry.registerEarlierWorkers(state);
         }
+        if (state.formatVersion() > previous.formatVersion() && !state.isBeforeVersionFive()) {
+            state = Upgrades.discardCaches(state);
+        }
         return applyCommand(CommandParts.discardIdleParts(state), command);
     }
 
     private static ClusterState applyCommand(ClusterState state, Command command) {
         return switch (command) {
-            case Command.FromVersionOne(Command decoded) -> applyCommand(state, decoded);
-            case Command.FromVersionTwo(Command decoded) -> applyCommand(state, decoded);
-            case Command.FromVersionThree(Command decoded) -> applyCommand(state, decoded);
+            case Command.FromVersion stored -> applyCommand(state, stored.command());
             case Command.Fenced fenced ->
                 state.isFenced(fenced.readSequence(), fenced.keys()) ? state : applyCommand(state, fenced.command());
             case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
@@ -54,17 +53,25 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.SetPaused(long runId, boolean isPaused) ->
                 changeRun(state, runId, run -> run.withLifecycle(run.lifecycle().withUserPause(isPaused)))
                         .advanceFences(List.of(FenceKey.forRun(runId)));
-            case Command.CancelRun(long runId) -> changeRun(state, runId, ClusterStateMachine::cancelRun);
+            case Command.CancelRun(long runId) -> cancelRun(state, runId);
             case Command.DeleteRun(long runId) -> deleteRun(state, runId);
             case Command.Recompute recompute ->
                 Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
-                changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
+                changeRun(state, runId, run -> run.withArtifacts(run.artifacts().removeSnapshot(tick)));
             case Command.StoreHistory store -> VersionOneHistories.storeHistory(state, store);
             case Command.RestoreHistory restore -> VersionOneHistories.restoreHistory(state, restore);
             case Command.StoreTicks store -> changeRun(state, store.runId(), run -> Offloading.storeTicks(run, store));
             case Command.CompareTicks comparison -> Recomputations.applyComparison(state, comparison);
             case Command.ReplaceHistoryBlob replace -> Offloading.replaceHistoryBlob(state, replace);
+            case Command.StoreScenario store ->
+                changeRun(state, store.runId(), run -> Residency.storeScenario(run, store));
+            case Command.StoreSnapshot store ->
+                changeRun(state, store.runId(), run -> Residency.storeSnapshot(run, store));
+            case Command.LoadScenario load -> changeRun(state, load.runId(), run -> Residency.loadScenario(run, load));
+            case Command.LoadSnapshot load -> changeRun(state, load.runId(), run -> Residency.loadSnapshot(run, load));
+            case Command.SetLoadStall(long runId, Stall stall) ->
+                changeRun(state, runId, run -> Residency.setStall(run, stall));
             case Command.AddPart part -> CommandParts.addPart(state, part, ClusterStateMachine::applyCommand);
             case Command.StoreRuns store -> Offloading.storeRuns(state, store);
             case Command.DeleteStoredRun(AuditEntry entry) -> Offloading.deleteStoredRun(state, entry);
@@ -93,6 +100,16 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                         run -> run.ownership().epoch() == epoch
                                 ? run.withSubmission(run.submission().withAdmission(admission))
                                 : run);
+            case Command.RequestArchive request ->
+                changeRun(state, request.runId(), run -> Archiving.requestArchive(state, run, request))
+                        .advanceFences(List.of(FenceKey.forArchive(request.url())));
+            case Command.DetachArchive(long runId, String url) ->
+                changeRun(state, runId, run -> run.withArchives(run.archives().removeTarget(url)))
+                        .advanceFences(List.of(FenceKey.forArchive(url)));
+            case Command.RecordArchive report ->
+                changeRun(state, report.runId(), run -> Archiving.recordAttempt(run, report));
+            case Command.ImportRun importRun -> Archiving.importRun(state, importRun);
+            case Command.AddArchivedSnapshot added -> Archiving.addSnapshot(state, added);
             case Command.Audited audited -> applyAudited(state, audited);
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
@@ -159,8 +176,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 || state.findGraph(spec.graphId()).isEmpty()) {
             return state;
         }
-        Progress progress = Progress.NONE;
-        Archive archive = Archive.EMPTY;
+        Progress progress = Progress.NONE.withFirstFormatVersion(state.formatVersion());
+        Artifacts artifacts = Artifacts.EMPTY;
         if (submit.forkPoint().isPresent()) {
             int tick = submit.forkPoint().get().tick();
             RunRecord parent =
@@ -178,18 +195,20 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                     state.isVersionOne()
                             ? new RunSpec.Origin(originSpec, tick, RunSpec.UNKNOWN_RUN_ID, RunSpec.UNKNOWN_RUN_ID)
                             : new RunSpec.Origin(originSpec, tick, parent.getExecutingRunId(tick), parent.id()));
-            archive = parent.archive().createForFork(spec);
+            artifacts = parent.artifacts().createForFork(spec);
             progress = new Progress(
                     parent.progress().history().truncateAfter(tick),
-                    archive.findSnapshot(tick).map(Archive.Snapshot::frontier),
+                    artifacts.findSnapshot(tick).map(Artifacts.Snapshot::frontier),
                     List.of(),
                     state.isBeforeVersionFour() ? 0 : Math.min(tick, parent.getVerifiedTick()) + 1,
-                    VerifiedTicks.truncateAfter(parent.progress().verifiedRanges(), tick));
+                    VerifiedTicks.truncateAfter(parent.progress().verifiedRanges(), tick),
+                    parent.progress().firstFormatVersion(),
+                    Math.max(0, tick - parent.progress().getSettledTick()));
         }
         int replicaCount = WorkerRegistry.computeReplicaCount(state, submit.machineCount());
         var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())
                 .withLabels(submit.labels());
-        return state.putRun(RunRecord.createQueued(state.nextRunId(), submission, progress, archive));
+        return state.putRun(RunRecord.createQueued(state.nextRunId(), submission, progress, artifacts));
     }
 
     private static ClusterState applyAudited(ClusterState state, Command.Audited audited) {
@@ -222,7 +241,20 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                         .withLabels(new RunLabels(labels.name(), labels.owner(), priority, labels.source())));
     }
 
-    private static RunRecord cancelRun(RunRecord run) {
+    /** A run that is not loaded has no coordinator that could retire it. */
+    private static ClusterState cancelRun(ClusterState state, long runId) {
+        ClusterState cancelled = changeRun(state, runId, ClusterStateMachine::markCancelled);
+        return cancelled
+                .findRun(runId)
+                .filter(Residency::isLoading)
+                .map(run -> Recomputations.applyRetirement(
+                        cancelled.putRun(
+                                RunUpdates.retireRun(run, run.lifecycle().markRetired())),
+                        runId))
+                .orElse(cancelled);
+    }
+
+    private static RunRecord markCancelled(RunRecord run) {
         if (run.lifecycle().phase().isTerminal()) {
             return run;
         }
@@ -275,7 +307,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
 
     /** Returns whether this release, or a later one, wrote the encoded state or command. */
     public static boolean hasCurrentFormat(byte[] encoded) {
-        return VersionedCodec.getVersion(encoded) >= VersionedCodec.FORMAT_VERSION;
+        return VersionedCodec.getVersion(encoded) >= FORMAT_VERSION;
     }
 
     @Override
@@ -296,11 +328,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     @Override
     public Command decodeCommand(byte[] encoded) {
         Command command = COMMAND_CODEC.decodeValue(encoded);
-        return switch (VersionedCodec.getVersion(encoded)) {
-            case 1 -> new Command.FromVersionOne(command);
-            case 2 -> new Command.FromVersionTwo(command);
-            case 3 -> new Command.FromVersionThree(command);
-            default -> command;
-        };
+        int version = VersionedCodec.getVersion(encoded);
+        return version == FORMAT_VERSION ? command : new Command.FromVersion(version, command);
     }
 }

@@ -26,17 +26,9 @@ public sealed interface Command {
     @StoredTag(0xd2aa52f5)
     record Fenced(long readSequence, Command command, List<FenceKey> keys) implements Command {}
 
-    /** A command that was decoded from format version 1, and must have the effect that it had when it was committed. */
+    /** A command that was decoded from another format version, and must have the effect that it had when it was committed. */
     @StoredTag(1)
-    record FromVersionOne(Command command) implements Command {}
-
-    /** The same, for format version 2. */
-    @StoredTag(0x7c1d52e2)
-    record FromVersionTwo(Command command) implements Command {}
-
-    /** The same, for format version 3. */
-    @StoredTag(0x3b9e64a1)
-    record FromVersionThree(Command command) implements Command {}
+    record FromVersion(int formatVersion, Command command) implements Command {}
 
     /** Deletes a graph that no run uses. */
     @StoredTag(0x151fd1a7)
@@ -88,10 +80,10 @@ public sealed interface Command {
         }
 
         /** Ignores the snapshots of {@code target} that lack a blob. They stay registered, since a holder may return. */
-        public Recompute skipMissingSnapshots(RunRecord target, Predicate<BlobRef> isMissing) {
-            List<Integer> missingTicks = target.archive().snapshots().stream()
-                    .filter(snapshot -> snapshot.hasMissingBlob(isMissing))
-                    .map(Archive.Snapshot::getTick)
+        public Recompute skipMissingSnapshots(RunRecord target, Predicate<Artifacts.Snapshot> isMissing) {
+            List<Integer> missingTicks = target.artifacts().snapshots().stream()
+                    .filter(isMissing)
+                    .map(Artifacts.Snapshot::getTick)
                     .toList();
             return new Recompute(
                     new Submission.Recomputation(
@@ -140,6 +132,26 @@ public sealed interface Command {
      */
     @StoredTag(0x6e41b7d3)
     record ReplaceHistoryBlob(BlobRef lostBlob, TickHistory.Segment replacement, int firstTick) implements Command {}
+
+    /** Records a durable {@link ScenarioFile} of that spec in the run's lineage which has {@code forkTick}, unless it has one. */
+    @StoredTag(0x61f3a2c7)
+    record StoreScenario(long runId, int forkTick, BlobRef blob) implements Command {}
+
+    /** Records a durable manifest of the snapshot of {@code tick}, if that has none and has {@link SnapshotManifest#hashShards}. */
+    @StoredTag(0x0d8b57e9)
+    record StoreSnapshot(long runId, int tick, String shardsHash, BlobRef manifest) implements Command {}
+
+    /** Makes a scenario resident, if the run is live and not {@linkplain Residency#isLoaded loaded}. */
+    @StoredTag(0x47ac1d36)
+    record LoadScenario(long runId, BlobRef blob, ScenarioFile content) implements Command {}
+
+    /** The same, for the snapshot from which the run starts. */
+    @StoredTag(0x7a25c98b)
+    record LoadSnapshot(long runId, BlobRef manifest, SnapshotManifest content) implements Command {}
+
+    /** Pauses a run that is live and not loaded. */
+    @StoredTag(0x33e6b014)
+    record SetLoadStall(long runId, Stall stall) implements Command {}
 
     /** Carries a part of a larger command; see {@link CommandParts}. */
     @StoredTag(0x19c8f25a)
@@ -230,4 +242,39 @@ public sealed interface Command {
     /** Applies changes from the run's coordinator, if {@code epoch} is current and {@code sequence} is new. */
     @StoredTag(0x4c657dc4)
     record UpdateRun(long runId, int epoch, long sequence, List<RunChange> changes) implements Command {}
+
+    /** Has the leader update the run's archive at {@code url}. An absent {@code intervalSeconds} keeps the present one. */
+    @StoredTag(0x6a1c93e5)
+    record RequestArchive(long runId, String url, OptionalInt intervalSeconds) implements Command {}
+
+    /** Ends the updates of the run's archive at {@code url}, whose files stay. */
+    @StoredTag(0x1b74d0a9)
+    record DetachArchive(long runId, String url) implements Command {}
+
+    /** Reports an update of the run's archive at {@code url}. {@code extent} is absent if it has failed. */
+    @StoredTag(0x58e2b61d)
+    record RecordArchive(long runId, String url, RunArchives.Attempt attempt, Optional<RunArchives.Extent> extent)
+            implements Command {}
+
+    /**
+     * Like {@link SubmitRun}, for the content of an {@link ArchivedRun} whose blobs are already replicated.
+     *
+     * @param lifecycle unless it is retired, the run is queued and continues after its last tick
+     */
+    @StoredTag(0x37f90c42)
+    record ImportRun(
+            String requestId,
+            long epochMillis,
+            int machineCount,
+            RunLabels labels,
+            RunArchives.Source source,
+            RunSpec spec,
+            Lifecycle lifecycle,
+            Progress progress,
+            Artifacts artifacts)
+            implements Command {}
+
+    /** Registers a snapshot from the archive of a live run, whose blobs are already replicated. */
+    @StoredTag(0x4d05e7b3)
+    record AddArchivedSnapshot(long runId, Artifacts.Snapshot snapshot) implements Command {}
 }

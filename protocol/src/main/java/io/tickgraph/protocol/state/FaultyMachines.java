@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * The machines that a run's repeated differences point to. They follow from its discards, so every epoch has the same ones.
- * See journal/bug-miscalculating-worker-fails-run.md.
+ * See journal/bugs/miscalculating-worker-fails-run.md.
  *
  * @param identified the machines that were the only party common to repeated differences, the latest first
  * @param suspectGroups the one or two parties common to differences that have not identified a machine

@@ -23,6 +23,10 @@ public record FenceKey(int hash) {
         return createKey("worker:" + workerName);
     }
 
+    public static FenceKey forArchive(String url) {
+        return createKey("archive:" + url);
+    }
+
     public static FenceKey forBlob(BlobRef blob) {
         return createKey("blob:" + blob.sha256());
     }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
  * @param idFiles the texts of the vertex ids, which only clients read; empty for integer ids
  */
 public record GraphRecord(String id, String manifestJson, List<BlobRef> shards, List<BlobRef> idFiles) {
-    private static final long BYTES_PER_BLOB = 80;
 
     public GraphRecord(String id, String manifestJson, List<BlobRef> shards) {
         this(id, manifestJson, shards, List.of());
@@ -23,7 +22,7 @@ public record GraphRecord(String id, String manifestJson, List<BlobRef> shards, 
 
     /** Returns the approximate encoded size of this record. */
     public long estimateRecordBytes() {
-        return manifestJson.length() + (shards.size() + idFiles.size()) * BYTES_PER_BLOB;
+        return EncodedSizes.estimateGraphBytes(this);
     }
 
     /** Returns the shards, then the id files. */

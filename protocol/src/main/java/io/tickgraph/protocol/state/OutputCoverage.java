@@ -23,13 +23,13 @@ public final class OutputCoverage {
         if (run.isInternal()) {
             return Optional.empty();
         }
-        Archive archive = run.getTrustedArchive();
-        int[] ticksWithRows = streamFrontiers(run, archive)
+        Artifacts artifacts = run.getTrustedArtifacts();
+        int[] ticksWithRows = streamFrontiers(run, artifacts)
                 .mapToInt(Frontier::lastOutputTick)
                 .sorted()
                 .toArray();
         var previous = new TickRange(-1, -1);
-        for (TickRange range : listRanges(archive.outputParts())) {
+        for (TickRange range : listRanges(artifacts.outputParts())) {
             if (range.firstTick() <= previous.lastTick()) {
                 return Optional.of(
                         new TickRange(previous.firstTick(), Math.max(previous.lastTick(), range.lastTick())));
@@ -45,7 +45,7 @@ public final class OutputCoverage {
             }
             previous = range;
         }
-        return findUncoveredRows(run, ticksWithRows, previous, archive.sealedTick());
+        return findUncoveredRows(run, ticksWithRows, previous, artifacts.sealedTick());
     }
 
     /**
@@ -53,15 +53,16 @@ public final class OutputCoverage {
      * parts, and no frontier shows whether they have rows.
      */
     public static Optional<TickRange> findUnverifiedEnd(RunRecord run) {
-        Archive archive = run.getTrustedArchive();
-        if (archive.outputParts().isEmpty()) {
+        Artifacts artifacts = run.getTrustedArtifacts();
+        if (artifacts.outputParts().isEmpty()) {
             return Optional.empty();
         }
-        Archive.OutputPart lastPart = archive.outputParts().getLast();
-        int endTick = run.getSpec().limitToScenario(lastPart.firstTick(), archive.sealedTick());
+        Artifacts.OutputPart lastPart = artifacts.outputParts().getLast();
+        int endTick = run.getSpec().limitToScenario(lastPart.firstTick(), artifacts.sealedTick());
         boolean isVerified = lastPart.lastTick() >= endTick
-                || streamFrontiers(run, archive).anyMatch(frontier -> frontier.tick() >= endTick)
-                || StoredVersion.isCurrent(run.getSpec().getSpecAt(endTick).scenarioJson());
+                || streamFrontiers(run, artifacts).anyMatch(frontier -> frontier.tick() >= endTick)
+                || StoredVersion.isAfterThirdVersion(
+                        run.getSpec().getSpecAt(endTick).scenarioJson());
         return isVerified ? Optional.empty() : Optional.of(new TickRange(lastPart.lastTick() + 1, endTick));
     }
 
@@ -77,7 +78,7 @@ public final class OutputCoverage {
     /** A jar whose ticks were executed once may give other rows or digests today, which a mere read must not bring about. */
     public static boolean mayRecomputeEnd(RunRecord run) {
         return run.getSpec().listLineage().stream()
-                .allMatch(spec -> spec.modelJar().isEmpty() || spec.executesTwice());
+                .allMatch(spec -> spec.modelJar().isEmpty() || spec.getPolicy().verifiesBeforeCommit());
     }
 
     /** Extends the last parts of the retired {@code run} like a recomputation, if its former frontier shows no later rows. */
@@ -86,37 +87,37 @@ public final class OutputCoverage {
                 .filter(end -> frontier.isPresent()
                         && frontier.get().lastOutputTick() < end.firstTick()
                         && findDefect(run).isEmpty())
-                .map(end -> run.withArchive(extendLastParts(run.archive(), end)))
+                .map(end -> run.withArtifacts(extendLastParts(run.artifacts(), end)))
                 .orElse(run);
     }
 
     /** Records that the ticks {@code end}, a result of {@link #findUnverifiedEnd}, have no rows. */
-    static Archive extendLastParts(Archive archive, TickRange end) {
-        List<Archive.OutputPart> lastParts = archive.outputParts().stream()
+    static Artifacts extendLastParts(Artifacts artifacts, TickRange end) {
+        List<Artifacts.OutputPart> lastParts = artifacts.outputParts().stream()
                 .filter(part -> part.lastTick() == end.firstTick() - 1)
                 .toList();
         int firstTick = lastParts.getFirst().firstTick();
-        return archive.replaceOutputs(firstTick, end.lastTick(), extendParts(lastParts, firstTick, end.lastTick()));
+        return artifacts.replaceOutputs(firstTick, end.lastTick(), extendParts(lastParts, firstTick, end.lastTick()));
     }
 
     /** Returns whether replacing the parts of {@code firstTick..lastTick} would remove trusted rows of other ticks. */
     static boolean splitsPart(RunRecord run, int firstTick, int lastTick) {
         boolean isNextTickSuspect = run.lifecycle().isSuspect(lastTick + 1);
-        return run.archive().outputParts().stream()
+        return run.artifacts().outputParts().stream()
                 .filter(part -> part.lastTick() >= firstTick && part.firstTick() <= lastTick)
                 .anyMatch(part -> part.firstTick() < firstTick || (part.lastTick() > lastTick && !isNextTickSuspect));
     }
 
     /** Extends the recomputed {@code parts} of {@code firstTick..lastTick} over the ticks of that range without rows. */
-    static List<Archive.OutputPart> extendParts(List<Archive.OutputPart> parts, int firstTick, int lastTick) {
-        var extendedParts = new ArrayList<Archive.OutputPart>();
+    static List<Artifacts.OutputPart> extendParts(List<Artifacts.OutputPart> parts, int firstTick, int lastTick) {
+        var extendedParts = new ArrayList<Artifacts.OutputPart>();
         int nextTick = firstTick;
         List<TickRange> ranges = listRanges(parts);
         for (TickRange range : ranges) {
             int endTick = range.equals(ranges.getLast()) ? lastTick : range.lastTick();
-            for (Archive.OutputPart part : parts) {
+            for (Artifacts.OutputPart part : parts) {
                 if (part.firstTick() == range.firstTick()) {
-                    extendedParts.add(new Archive.OutputPart(part.blob(), nextTick, endTick, part.tableName()));
+                    extendedParts.add(new Artifacts.OutputPart(part.blob(), nextTick, endTick, part.tableName()));
                 }
             }
             nextTick = endTick + 1;
@@ -124,9 +125,9 @@ public final class OutputCoverage {
         return extendedParts;
     }
 
-    private static Stream<Frontier> streamFrontiers(RunRecord run, Archive archive) {
+    private static Stream<Frontier> streamFrontiers(RunRecord run, Artifacts artifacts) {
         return Stream.concat(
-                archive.snapshots().stream().map(Archive.Snapshot::frontier), run.progress().frontier().stream());
+                artifacts.snapshots().stream().map(Artifacts.Snapshot::frontier), run.progress().frontier().stream());
     }
 
     private static Optional<TickRange> findUncoveredRows(
@@ -145,7 +146,7 @@ public final class OutputCoverage {
     }
 
     /** The parts of one range have the rows of different shards or tables. */
-    private static List<TickRange> listRanges(List<Archive.OutputPart> parts) {
+    private static List<TickRange> listRanges(List<Artifacts.OutputPart> parts) {
         return parts.stream()
                 .map(part -> new TickRange(part.firstTick(), part.lastTick()))
                 .distinct()

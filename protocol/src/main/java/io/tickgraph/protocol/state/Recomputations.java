@@ -1,5 +1,11 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.protocol.verification.FaultAction;
+import io.tickgraph.protocol.verification.FaultHistory;
+import io.tickgraph.protocol.verification.FaultHistory.TickStatus;
+import io.tickgraph.protocol.verification.FaultKind;
+import io.tickgraph.protocol.verification.FaultPolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -23,7 +29,7 @@ final class Recomputations {
         }
         boolean isForOutputs = purpose.goal() == Submission.Goal.OUTPUTS;
         boolean isForSnapshot = !isForOutputs && purpose.goal() != Submission.Goal.HISTORY;
-        Archive available = target.archive().removeSnapshots(purpose.missingSnapshotTicks());
+        Artifacts available = target.artifacts().removeSnapshots(purpose.missingSnapshotTicks());
         boolean isStarted = state.getRecomputations(target.id()).stream()
                 .anyMatch(run ->
                         run.getSpec().finalTick() == tick && run.submission().hasGoal(purpose.goal()));
@@ -36,12 +42,12 @@ final class Recomputations {
         RunSpec original = target.getSpec().getSpecAt(tick);
         int replicaCount =
                 WorkerRegistry.limitReplicaCount(state, target.submission().replicaCount());
-        RecomputationCheck check = state.isBeforeVersionFour()
+        RecomputationCheck check = state.isBeforeVersionFour() || state.hasReproduciblePositions(target)
                 ? RecomputationCheck.NONE
-                : RecomputationCheck.selectCheck(original, purpose.goal(), replicaCount);
+                : RecomputationCheck.selectCheck(state, original, purpose.goal(), replicaCount);
         RunSpec spec = original.truncateAfter(tick, requiresReplay ? RecomputationCheck.REPLAY : check);
         int forkTick = spec.getForkTick();
-        Optional<Archive.Snapshot> base =
+        Optional<Artifacts.Snapshot> base =
                 available.findLatestSnapshot(forkTick, (isForSnapshot ? tick : purpose.firstOutputTick()) - 1);
         if (base.isEmpty() && forkTick >= 0) {
             Submission.Goal goal = isForSnapshot ? purpose.goal() : Submission.Goal.SNAPSHOT;
@@ -52,22 +58,26 @@ final class Recomputations {
                             target.id(), goal, 0, false, purpose.missingSnapshotTicks(), precedesRepair),
                     forkTick);
         }
-        int baseTick = base.map(Archive.Snapshot::getTick).orElse(-1);
+        int baseTick = base.map(Artifacts.Snapshot::getTick).orElse(-1);
         var progress = new Progress(
                 target.progress().history().truncateAfter(baseTick),
-                base.map(Archive.Snapshot::frontier),
+                base.map(Artifacts.Snapshot::frontier),
                 List.of(),
-                spec.prefersStandbys() ? baseTick + 1 : 0);
+                spec.getPolicy().allowsDeferral() ? baseTick + 1 : 0,
+                List.of(),
+                target.progress().firstFormatVersion(),
+                0);
         // A snapshot carries the output rows that the target has not sealed yet.
-        int sealedTick =
-                isForOutputs ? purpose.firstOutputTick() - 1 : target.archive().sealedTick();
+        int sealedTick = isForOutputs
+                ? purpose.firstOutputTick() - 1
+                : target.artifacts().sealedTick();
         var submission =
                 new Submission("", target.submission().epochMillis(), spec, replicaCount, Optional.of(purpose));
         return state.putRun(RunRecord.createQueued(
                 state.nextRunId(),
                 submission,
                 progress,
-                new Archive(base.stream().toList(), List.of(), sealedTick)));
+                new Artifacts(base.stream().toList(), List.of(), sealedTick)));
     }
 
     /** The proposer may not have seen another repair of the outputs, or the parts that it has delivered. */
@@ -135,7 +145,10 @@ final class Recomputations {
         if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
             boolean differsFromReplayedTick = mismatchTick.isPresent()
-                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll();
+                    && target.getSpec()
+                            .getSpecAt(mismatchTick.getAsInt())
+                            .getPolicy()
+                            .checksDeterminism();
             if (purpose.isRetry()
                     || (state.isBeforeVersionFour()
                             && differsFromReplayedTick
@@ -150,28 +163,49 @@ final class Recomputations {
                     remaining,
                     purpose.createRetry(),
                     run.getSpec().finalTick(),
-                    run.getSpec().replaysAll());
+                    run.getSpec().getPolicy().checksDeterminism());
         }
         if (RecomputationCheck.hasUnverifiedTicks(run)) {
             return startRecomputation(
                     state.removeRun(run.id()), purpose, run.getSpec().finalTick(), true);
         }
+        // It has started from a verified snapshot, so it is the second execution of any deferred ticks.
+        target = target.withProgress(target.progress().verifyTicks(run.getCommittedTick()));
         int tick = run.getSpec().finalTick();
-        Optional<Archive.Snapshot> snapshot = run.archive().findSnapshot(tick);
+        Optional<Artifacts.Snapshot> snapshot = run.artifacts().findSnapshot(tick);
         if (purpose.goal() == Submission.Goal.OUTPUTS && run.lifecycle().phase() == RunState.COMPLETED) {
-            target = target.withArchive(deliverOutputs(
+            target = target.withArtifacts(deliverOutputs(
                     state,
                     target,
                     purpose.firstOutputTick(),
                     tick,
-                    run.archive().outputParts()));
+                    run.artifacts().outputParts()));
         } else if (snapshot.isPresent() && purpose.goal() != Submission.Goal.HISTORY) {
-            target = target.withArchive(target.archive().addSnapshot(snapshot.get(), target.getSpec()));
+            boolean isTemporary = purpose.goal() == Submission.Goal.RECOVERY && !state.isBeforeVersionFive();
+            target = target.withArtifacts(target.artifacts()
+                    .addSnapshot(
+                            isTemporary
+                                    ? target.artifacts().markForRecovery(snapshot.get(), target.getSpec())
+                                    : snapshot.get(),
+                            target.getSpec()));
             if (target.isAwaitingSnapshot() && target.getCommittedTick() == tick) {
-                target = target.withProgress(target.progress().withFrontier(snapshot.map(Archive.Snapshot::frontier)));
+                target =
+                        target.withProgress(target.progress().withFrontier(snapshot.map(Artifacts.Snapshot::frontier)));
             }
         }
         return state.putRun(target).removeRun(run.id());
+    }
+
+    /** Each stored segment of the history is compared by itself, and a later one must not replace the first difference. */
+    private static Lifecycle recordFirstFailure(
+            ClusterState state, Lifecycle lifecycle, String reason, OptionalInt mismatchTick) {
+        if (mismatchTick.isEmpty() || state.isBeforeVersionFive()) {
+            return lifecycle.withFailure(reason);
+        }
+        int tick = mismatchTick.getAsInt();
+        return lifecycle.isSuspect(tick - 1)
+                ? lifecycle
+                : lifecycle.withFailure(reason).withSuspectTick(tick);
     }
 
     /** Adds an event to {@code target}, since a retry that succeeds would otherwise hide a rarely irreproducible jar. */
@@ -188,34 +222,33 @@ final class Recomputations {
     }
 
     /** Discards parts that would replace only some ticks of an existing one. The leader then starts another repair. */
-    private static Archive deliverOutputs(
-            ClusterState state, RunRecord target, int firstTick, int lastTick, List<Archive.OutputPart> parts) {
-        Archive archive = target.archive();
+    private static Artifacts deliverOutputs(
+            ClusterState state, RunRecord target, int firstTick, int lastTick, List<Artifacts.OutputPart> parts) {
+        Artifacts artifacts = target.artifacts();
         if (state.isBeforeVersionFour()) {
-            return archive.replaceOutputs(firstTick, lastTick, parts);
+            return artifacts.replaceOutputs(firstTick, lastTick, parts);
         }
         var ticks = new OutputCoverage.TickRange(firstTick, lastTick);
         if (parts.isEmpty() && OutputCoverage.findUnverifiedEnd(target).equals(Optional.of(ticks))) {
-            return OutputCoverage.extendLastParts(archive, ticks);
+            return OutputCoverage.extendLastParts(artifacts, ticks);
         }
         return OutputCoverage.splitsPart(target, firstTick, lastTick)
-                ? archive
-                : archive.replaceOutputs(firstTick, lastTick, OutputCoverage.extendParts(parts, firstTick, lastTick));
+                ? artifacts
+                : artifacts.replaceOutputs(firstTick, lastTick, OutputCoverage.extendParts(parts, firstTick, lastTick));
     }
 
     private static ClusterState deliverFailure(
             ClusterState state, RunRecord run, RunRecord target, OptionalInt mismatchTick) {
         String reason = run.lifecycle().failure();
         Lifecycle lifecycle = target.lifecycle();
-        boolean isOwnFault = mismatchTick.isPresent()
-                && !state.isBeforeVersionFour()
-                && VerifiedTicks.isIndisputable(target, mismatchTick.getAsInt());
         boolean isRepairBeforeSuspectTick = isRepairBeforeSuspectTick(state, run, target);
-        boolean isSuspect = mismatchTick.isPresent()
-                && !isRepairBeforeSuspectTick
-                && !isOwnFault
-                && !UnrewrittenJars.mayDiffer(state, run.getSpec())
-                && !isRepairOfSampledJar(state, run, target);
+        TickStatus tickStatus = classifyTick(state, run, target, mismatchTick);
+        boolean isOwnFault = tickStatus == TickStatus.AGREED_BY_TWO_MACHINES;
+        boolean isSuspect = FaultPolicy.selectAction(
+                        VerificationPolicy.SAMPLED,
+                        FaultKind.DIFFERENCE,
+                        new FaultHistory(tickStatus, true, FaultHistory.Attempts.NONE))
+                == FaultAction.MARK_SUSPECT;
         if (mismatchTick.isPresent()) {
             reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result";
             if (isSuspect) {
@@ -231,8 +264,9 @@ final class Recomputations {
                 reason += ". The jar's ticks were executed once, and it is probably not deterministic.";
             }
         }
-        ClusterState marked = state.putRun(
-                run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
+        ClusterState marked =
+                state.putRun(run.withLifecycle(recordFirstFailure(state, run.lifecycle(), reason, mismatchTick))
+                        .withArtifacts(Artifacts.EMPTY));
         boolean isRequired = run.submission().hasGoal(Submission.Goal.RECOVERY) || target.isAwaitingSnapshot();
         if (!isSuspect && !isRequired && !state.isBeforeVersionThree()) {
             return marked; // The target can continue, and nothing contradicts its ticks.
@@ -250,13 +284,29 @@ final class Recomputations {
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
     }
 
-    /** No user has asked for a repair, so it must not withdraw ticks that were never promised to be reproducible. */
+    /** Returns the evidence for the tick of {@code target} from which the recomputation {@code run} differs, if any. */
+    private static TickStatus classifyTick(
+            ClusterState state, RunRecord run, RunRecord target, OptionalInt mismatchTick) {
+        if (mismatchTick.isEmpty()) {
+            return TickStatus.NOT_COMPARABLE;
+        }
+        if (!state.isBeforeVersionFour() && VerifiedTicks.isAgreedByTwoMachines(target, mismatchTick.getAsInt())) {
+            return TickStatus.AGREED_BY_TWO_MACHINES;
+        }
+        return isRepairBeforeSuspectTick(state, run, target)
+                        || UnrewrittenJars.mayDiffer(state, run.getSpec())
+                        || isRepairOfSampledJar(state, run, target)
+                ? TickStatus.NOT_COMPARABLE
+                : TickStatus.COMMITTED;
+    }
+
+    /** No user has asked for a repair, or for the recovery after an upgrade, so it must not withdraw ticks that were never promised to be reproducible. */
     private static boolean isRepairOfSampledJar(ClusterState state, RunRecord run, RunRecord target) {
         RunSpec spec = target.getSpec().getSpecAt(run.getSpec().finalTick());
         return !state.isBeforeVersionFour()
-                && run.submission().recomputation().orElseThrow().servesRepair()
+                && (run.submission().recomputation().orElseThrow().servesRepair() || state.awaitsUpgrade(target))
                 && spec.modelJar().isPresent()
-                && !spec.executesTwice();
+                && !spec.getPolicy().verifiesBeforeCommit();
     }
 
     /** No user has asked for the repair of a suspect run's earlier rows, so it must not withdraw further ticks. */

@@ -11,15 +11,21 @@ public sealed interface RunChange {
      * Commits {@code ticks}, if they start at the committed tick plus one and the run accepts commits.
      *
      * @param pace at the last of {@code ticks}; empty in the entries of releases 0.1.0 and 0.2.0
-     * @param verifiedTickCount how many of the first {@code ticks} two machines have executed; 0 unless the run {@linkplain
-     *     RunSpec#prefersStandbys prefers standbys}
+     * @param agreedTickCount how many of the first {@code ticks} two machines have executed; 0 unless the run {@linkplain
+     *     io.tickgraph.engine.scenario.VerificationPolicy#allowsDeferral allows deferral}
+     * @param awaitsVerification whether {@code ticks} are deferred until a {@link VerifyTicks}; false before format version 5
      */
     @StoredTag(0x4a39ddc3)
     record Commit(
-            List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace, int verifiedTickCount)
+            List<TickSummary> ticks,
+            Frontier frontier,
+            TickTimings timings,
+            Optional<Pace> pace,
+            int agreedTickCount,
+            boolean awaitsVerification)
             implements RunChange {
         public Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings, Optional<Pace> pace) {
-            this(ticks, frontier, timings, pace, 0);
+            this(ticks, frontier, timings, pace, 0, false);
         }
 
         public Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings) {
@@ -27,11 +33,16 @@ public sealed interface RunChange {
         }
     }
 
+    /** Marks the deferred ticks up to {@code lastTick} as executed twice. */
+    @StoredTag(0x3c81f5d2)
+    record VerifyTicks(int lastTick) implements RunChange {}
+
     /**
      * Records the current placement.
      *
      * @param replicaCount the run's replica count is raised to this value; 0 before format version 4
      * @param awaitsMemory see {@link Activity}
+     * @param examinedWorkerNames see {@link Activity}
      */
     @StoredTag(0xab3af64a)
     record SetLayout(
@@ -39,11 +50,12 @@ public sealed interface RunChange {
             List<Activity.ShardLayout> shards,
             String waitReason,
             int replicaCount,
-            boolean awaitsMemory)
+            boolean awaitsMemory,
+            List<String> examinedWorkerNames)
             implements RunChange {
         public SetLayout(
                 List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason, int replicaCount) {
-            this(workerNames, shards, waitReason, replicaCount, false);
+            this(workerNames, shards, waitReason, replicaCount, false, List.of());
         }
 
         public SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason) {
@@ -61,7 +73,7 @@ public sealed interface RunChange {
 
     /** Registers a snapshot whose blobs are replicated. */
     @StoredTag(0x4740bd1e)
-    record AddSnapshot(Archive.Snapshot snapshot) implements RunChange {}
+    record AddSnapshot(Artifacts.Snapshot snapshot) implements RunChange {}
 
     /**
      * Registers the replicated output parts of {@code firstTick..lastTick}.
@@ -105,11 +117,18 @@ public sealed interface RunChange {
         }
     }
 
+    /**
+     * Replaces the committed frontier by that of the snapshot of {@code tick}, if that is the committed tick, and discards all
+     * replicas. Only for a run without {@linkplain ClusterState#hasReproduciblePositions reproducible positions}.
+     */
+    @StoredTag(0x5be1a7c3)
+    record AdoptSnapshot(int tick) implements RunChange {}
+
     /** Fails the run for a cause that leaves its committed ticks valid. */
     @StoredTag(0x7e855869)
     record Fail(String reason) implements RunChange {}
 
-    /** Completes a run whose final tick is committed. */
+    /** Completes a run whose final tick is committed, and that has no deferred tick. */
     @StoredTag(0xe9d8f933)
     record Complete() implements RunChange {}
 

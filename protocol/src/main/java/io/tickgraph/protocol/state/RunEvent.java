@@ -70,6 +70,9 @@ public record RunEvent(
         ERROR,
         /** Commits have begun or ceased to include ticks that were executed only once. */
         @StoredTag(6)
-        VERIFICATION
+        VERIFICATION,
+        /** The run's coordinator and its workers have all restarted. It replaces the failover of that coordinator. */
+        @StoredTag(16)
+        RESTART
     }
 }

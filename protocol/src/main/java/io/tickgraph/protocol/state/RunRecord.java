@@ -13,14 +13,13 @@ public record RunRecord(
         Lifecycle lifecycle,
         Ownership ownership,
         Progress progress,
-        Archive archive,
+        Artifacts artifacts,
         Activity activity,
-        long changeSequence) {
+        long changeSequence,
+        RunArchives archives) {
 
-    /** Above this size a run pauses until its tick summaries have been stored in blobs. */
+    /** Above this size a run pauses until its tick summaries and snapshot manifests have been stored in blobs. */
     public static final long MAX_SIZE_BYTES = 128L << 20;
-
-    private static final long BYTES_PER_EVENT_OR_SHARD = 80;
 
     public RunRecord(
             long id,
@@ -28,19 +27,19 @@ public record RunRecord(
             Lifecycle lifecycle,
             Ownership ownership,
             Progress progress,
-            Archive archive,
+            Artifacts artifacts,
             Activity activity) {
-        this(id, submission, lifecycle, ownership, progress, archive, activity, 0);
+        this(id, submission, lifecycle, ownership, progress, artifacts, activity, 0, RunArchives.NONE);
     }
 
-    static RunRecord createQueued(long id, Submission submission, Progress progress, Archive archive) {
+    static RunRecord createQueued(long id, Submission submission, Progress progress, Artifacts artifacts) {
         return new RunRecord(
                 id,
                 submission,
                 Lifecycle.QUEUED,
                 Ownership.NONE,
                 progress,
-                archive,
+                artifacts,
                 Activity.createEmpty(submission.spec().getShardCount()));
     }
 
@@ -50,17 +49,7 @@ public record RunRecord(
 
     /** Returns the approximate encoded size. */
     public long estimateSizeBytes() {
-        long entryCount = archive.outputParts().size()
-                + activity.events().size()
-                + (2L + archive.snapshots().size()) * getSpec().getShardCount();
-        return entryCount * BYTES_PER_EVENT_OR_SHARD
-                + submission.labels().source().estimateSizeBytes()
-                + getHistory().estimateResidentBytes()
-                + getSpec().listLineage().stream()
-                        .mapToLong(spec -> (long) spec.scenarioJson().length()
-                                + spec.globalPlan().length
-                                + spec.resultSchema().length)
-                        .sum();
+        return EncodedSizes.estimateRunBytes(this);
     }
 
     public TickHistory getHistory() {
@@ -71,18 +60,19 @@ public record RunRecord(
         return new RunBlobs(
                 id,
                 getSpec().listModelJars(),
+                getSpec().listScenarioFiles(),
                 getHistory().storedSegments().stream()
                         .map(TickHistory.Segment::blob)
                         .toList(),
-                archive.snapshots().stream().map(Archive.Snapshot::shards).toList(),
-                archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
-                getTrustedArchive().outputParts().stream()
-                        .map(Archive.OutputPart::blob)
+                artifacts.snapshots().stream().map(Artifacts.Snapshot::getFiles).toList(),
+                artifacts.outputParts().stream().map(Artifacts.OutputPart::blob).toList(),
+                getTrustedArtifacts().outputParts().stream()
+                        .map(Artifacts.OutputPart::blob)
                         .toList(),
                 isReproducible(),
                 OutputCoverage.findDefect(this).isPresent(),
                 listRestorableSnapshotTicks().stream()
-                        .map(tick -> archive.findSnapshot(tick).map(Archive.Snapshot::shards))
+                        .map(tick -> artifacts.findSnapshot(tick).map(Artifacts.Snapshot::getFiles))
                         .toList());
     }
 
@@ -121,9 +111,9 @@ public record RunRecord(
         return Math.min(getCommittedTick(), lifecycle.firstSuspectTick().orElse(Integer.MAX_VALUE) - 1);
     }
 
-    /** Returns the archive without the snapshots and rows of suspect ticks. */
-    public Archive getTrustedArchive() {
-        return archive.truncateAfter(getLastTrustedTick());
+    /** Returns the artifacts without the snapshots and rows of suspect ticks. */
+    public Artifacts getTrustedArtifacts() {
+        return artifacts.truncateAfter(getLastTrustedTick());
     }
 
     /** Returns the last trusted tick through which every tick was executed twice, or -1. */
@@ -131,7 +121,7 @@ public record RunRecord(
         RunSpec spec = getSpec();
         int lastTick = getLastTrustedTick();
         int recordedTick = Math.min(lastTick, progress.verifiedTickCount() - 1);
-        return spec.executesTwice() && recordedTick >= spec.getForkTick()
+        return spec.getPolicy().verifiesBeforeCommit() && recordedTick >= spec.getForkTick()
                 ? lastTick
                 : Math.max(recordedTick, spec.findVerifiedTick(lastTick));
     }
@@ -145,17 +135,18 @@ public record RunRecord(
                 .reduce(id, (_, ancestorId) -> ancestorId);
     }
 
-    /** Returns the last tick up to which the archive holds every output row. */
+    /** Returns the last tick up to which the artifacts hold every output row. */
     public int getOutputTick() {
         boolean isSealed = progress.frontier()
-                .filter(frontier -> frontier.lastOutputTick() <= archive.sealedTick())
+                .filter(frontier -> frontier.lastOutputTick() <= artifacts.sealedTick())
                 .isPresent();
-        return isSealed ? getCommittedTick() : archive.sealedTick();
+        return isSealed ? getCommittedTick() : artifacts.sealedTick();
     }
 
     /** Returns whether {@code shard} did not execute the last committed tick, or the run is retired. */
     public boolean isSleeping(int shard) {
         return progress.frontier()
+                .filter(Frontier::isResident)
                 .map(frontier -> frontier.getPosition(shard).tick() < frontier.tick())
                 .orElse(lifecycle.isRetired());
     }
@@ -189,36 +180,45 @@ public record RunRecord(
         return new RunEvent(epochMillis, type, -1, getCommittedTick(), getCommittedTick(), "", detail);
     }
 
-    public List<Archive.Snapshot> listAutomaticSnapshots() {
-        return archive.listAutomaticSnapshots(getSpec());
+    public List<Artifacts.Snapshot> listAutomaticSnapshots() {
+        return artifacts.listAutomaticSnapshots(getSpec());
     }
 
     public RunRecord removeAutomaticSnapshots() {
-        return withArchive(archive.removeAll(listAutomaticSnapshots().stream()));
+        return withArtifacts(artifacts.removeAll(listAutomaticSnapshots().stream()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A command without effect returns the same instance.
+    public RunRecord withSpec(RunSpec value) {
+        return value == getSpec() ? this : withSubmission(submission.withSpec(value));
     }
 
     RunRecord withSubmission(Submission value) {
-        return new RunRecord(id, value, lifecycle, ownership, progress, archive, activity);
+        return new RunRecord(id, value, lifecycle, ownership, progress, artifacts, activity, 0, archives);
     }
 
     RunRecord withLifecycle(Lifecycle value) {
-        return new RunRecord(id, submission, value, ownership, progress, archive, activity);
+        return new RunRecord(id, submission, value, ownership, progress, artifacts, activity, 0, archives);
     }
 
     RunRecord withOwnership(Ownership value) {
-        return new RunRecord(id, submission, lifecycle, value, progress, archive, activity);
+        return new RunRecord(id, submission, lifecycle, value, progress, artifacts, activity, 0, archives);
     }
 
     RunRecord withProgress(Progress value) {
-        return new RunRecord(id, submission, lifecycle, ownership, value, archive, activity);
+        return new RunRecord(id, submission, lifecycle, ownership, value, artifacts, activity, 0, archives);
     }
 
-    RunRecord withArchive(Archive value) {
-        return new RunRecord(id, submission, lifecycle, ownership, progress, value, activity);
+    RunRecord withArtifacts(Artifacts value) {
+        return new RunRecord(id, submission, lifecycle, ownership, progress, value, activity, 0, archives);
     }
 
     RunRecord withActivity(Activity value) {
-        return new RunRecord(id, submission, lifecycle, ownership, progress, archive, value);
+        return new RunRecord(id, submission, lifecycle, ownership, progress, artifacts, value, 0, archives);
+    }
+
+    RunRecord withArchives(RunArchives value) {
+        return new RunRecord(id, submission, lifecycle, ownership, progress, artifacts, activity, 0, value);
     }
 
     RunRecord withHistory(TickHistory value) {
@@ -226,6 +226,6 @@ public record RunRecord(
     }
 
     RunRecord withChangeSequence(long value) {
-        return new RunRecord(id, submission, lifecycle, ownership, progress, archive, activity, value);
+        return new RunRecord(id, submission, lifecycle, ownership, progress, artifacts, activity, value, archives);
     }
 }

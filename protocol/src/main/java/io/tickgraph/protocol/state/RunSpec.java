@@ -3,26 +3,28 @@ package io.tickgraph.protocol.state;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredVersion;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * The immutable inputs of a run.
  *
  * @param globalPlan the encoded {@link GlobalPlan}
- * @param verifiesAll whether two machines execute every tick of every shard before it is committed
+ * @param storedTwoMachinesFlag with the other two flags, the stored encoding of {@link #getPolicy}
  * @param stateBytes the estimated checkpoint size of each shard
  * @param memoryBytes the estimated memory of each shard's executor, topology included
  * @param origin for a fork, what governs the ticks before the fork
  * @param tickLogBytes the expected size of one tick's log records of all shards; 0 if unknown
- * @param replaysAll whether a second JVM reproduces every tick before it is committed, and one difference fails the run
  * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
  *     the runs of releases 0.1.0 and 0.2.0
- * @param prefersStandbys whether a commit waits for the standby of each shard that has one in spare memory
+ * @param scenarioFile has the scenario, the plan and the schema. Unless the spec {@link #isResident}, {@code scenarioJson}
+ *     has only what {@link StoredVersion} reads, and the other two are empty
  */
 public record RunSpec(
         String graphId,
@@ -31,14 +33,15 @@ public record RunSpec(
         byte[] globalPlan,
         int finalTick,
         List<Integer> snapshotTicks,
-        boolean verifiesAll,
+        boolean storedTwoMachinesFlag,
         long[] stateBytes,
         long[] memoryBytes,
         Optional<Origin> origin,
         long tickLogBytes,
-        boolean replaysAll,
+        boolean storedJarFlag,
         byte[] resultSchema,
-        boolean prefersStandbys) {
+        boolean storedPreferredFlag,
+        Optional<ScenarioFile.Reference> scenarioFile) {
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
@@ -69,7 +72,7 @@ public record RunSpec(
             byte[] globalPlan,
             int finalTick,
             List<Integer> snapshotTicks,
-            boolean verifiesAll,
+            VerificationPolicy policy,
             long[] stateBytes,
             long[] memoryBytes,
             Optional<Origin> origin) {
@@ -80,12 +83,11 @@ public record RunSpec(
                 globalPlan,
                 finalTick,
                 snapshotTicks,
-                verifiesAll,
+                policy,
                 stateBytes,
                 memoryBytes,
                 origin,
                 0,
-                false,
                 new byte[0]);
     }
 
@@ -96,12 +98,11 @@ public record RunSpec(
             byte[] globalPlan,
             int finalTick,
             List<Integer> snapshotTicks,
-            boolean verifiesAll,
+            VerificationPolicy policy,
             long[] stateBytes,
             long[] memoryBytes,
             Optional<Origin> origin,
             long tickLogBytes,
-            boolean replaysAll,
             byte[] resultSchema) {
         this(
                 graphId,
@@ -110,23 +111,49 @@ public record RunSpec(
                 globalPlan,
                 finalTick,
                 snapshotTicks,
-                verifiesAll,
+                policy,
                 stateBytes,
                 memoryBytes,
                 origin,
                 tickLogBytes,
-                replaysAll,
                 resultSchema,
-                false);
+                Optional.empty());
+    }
+
+    private RunSpec(
+            String graphId,
+            String scenarioJson,
+            Optional<BlobRef> modelJar,
+            byte[] globalPlan,
+            int finalTick,
+            List<Integer> snapshotTicks,
+            VerificationPolicy policy,
+            long[] stateBytes,
+            long[] memoryBytes,
+            Optional<Origin> origin,
+            long tickLogBytes,
+            byte[] resultSchema,
+            Optional<ScenarioFile.Reference> scenarioFile) {
+        this(
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                finalTick,
+                snapshotTicks,
+                policy.requiresTwoMachines(),
+                stateBytes,
+                memoryBytes,
+                origin,
+                tickLogBytes,
+                policy.checksDeterminism(),
+                resultSchema,
+                policy.allowsDeferral(),
+                scenarioFile);
     }
 
     /** The keys of a scenario that the protocol interprets. */
-    public record Schedule(
-            int finalTick,
-            List<Integer> snapshotTicks,
-            boolean verifiesAll,
-            boolean replaysAll,
-            boolean prefersStandbys) {}
+    public record Schedule(int finalTick, List<Integer> snapshotTicks, VerificationPolicy policy) {}
 
     public static RunSpec create(
             GraphRecord graph,
@@ -148,65 +175,55 @@ public record RunSpec(
                 program.getGlobalPlan().encodePlan(),
                 schedule.finalTick(),
                 schedule.snapshotTicks(),
-                schedule.verifiesAll(),
+                schedule.policy(),
                 stateBytes,
                 memoryBytes,
-                Optional.empty(),
-                0,
-                schedule.replaysAll(),
-                new byte[0],
-                schedule.prefersStandbys());
+                Optional.empty());
     }
 
     public int getShardCount() {
         return stateBytes.length;
     }
 
-    /** Returns whether every commit waits for a second execution of its ticks. */
-    public boolean executesTwice() {
-        return verifiesAll || replaysAll;
-    }
-
-    /** Returns whether every shard gets a standby where one fits, and commits wait for it. */
-    public boolean awaitsStandbys() {
-        return executesTwice() || prefersStandbys;
+    public VerificationPolicy getPolicy() {
+        if (storedJarFlag) {
+            return storedTwoMachinesFlag ? VerificationPolicy.JAR_TWO_MACHINES : VerificationPolicy.JAR_TWO_PROCESSES;
+        }
+        if (storedTwoMachinesFlag) {
+            return VerificationPolicy.TWO_MACHINES;
+        }
+        return storedPreferredFlag ? VerificationPolicy.PREFERRED : VerificationPolicy.SAMPLED;
     }
 
     /** Returns whether one JVM executes each tick of shard 0 twice in every placement, which reveals static state. */
     public boolean repeatsFirstShard() {
-        return replaysAll && getShardCount() < MIN_REORDERED_SHARD_COUNT;
+        return getPolicy().checksDeterminism() && getShardCount() < MIN_REORDERED_SHARD_COUNT;
     }
 
-    /** Returns the last tick up to {@code lastTick} through which the lineage {@link #executesTwice}, or -1. */
+    /** Returns the last tick up to {@code lastTick} through which the lineage verifies before each commit, or -1. */
     public int findVerifiedTick(int lastTick) {
         int sharedTick = Math.min(lastTick, getForkTick());
         int inheritedTick =
                 origin.map(parent -> parent.spec().findVerifiedTick(sharedTick)).orElse(-1);
-        return inheritedTick == sharedTick && executesTwice() ? lastTick : inheritedTick;
+        return inheritedTick == sharedTick && getPolicy().verifiesBeforeCommit() ? lastTick : inheritedTick;
     }
 
     /**
-     * Returns false if an earlier release may have applied a rule that this one has corrected, or if a model jar may be
+     * Returns false if a release before 0.3.0 may have applied a rule that this one has corrected, or if a model jar may be
      * irreproducible because its ticks were executed only once.
      */
     public boolean isReproducible() {
         List<RunSpec> lineage = listLineage();
         // No fork is older than the run from tick 0.
-        return StoredVersion.isCurrent(lineage.getLast().scenarioJson)
-                && lineage.stream().allMatch(spec -> spec.modelJar.isEmpty() || spec.executesTwice());
-    }
-
-    /**
-     * Returns whether tick summaries have a position hash. Each position depends on all earlier ones, and this release need
-     * not reproduce the signal and row bytes of an earlier one, so the run from tick 0 decides.
-     */
-    public boolean hashesPositions() {
-        return StoredVersion.isAfterThirdVersion(listLineage().getLast().scenarioJson);
+        return StoredVersion.isAfterThirdVersion(lineage.getLast().scenarioJson)
+                && lineage.stream()
+                        .allMatch(spec ->
+                                spec.modelJar.isEmpty() || spec.getPolicy().verifiesBeforeCommit());
     }
 
     /** Returns the memory without which the run cannot advance. */
     public long getRequiredMemoryBytes() {
-        return Arrays.stream(memoryBytes).sum() * (verifiesAll ? 2 : 1);
+        return Arrays.stream(memoryBytes).sum() * (getPolicy().requiresTwoMachines() ? 2 : 1);
     }
 
     /**
@@ -245,12 +262,36 @@ public record RunSpec(
      * which release 0.2.0 did not store.
      */
     public String resolveScenarioJson() {
-        return origin.filter(
-                        parent -> parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY))
+        return findUnresolvedOrigin()
                 .map(parent -> Scenario.parseJson(scenarioJson)
                         .asForkOf(Scenario.parseJson(parent.spec().resolveScenarioJson()), parent.tick())
                         .toJson())
                 .orElse(scenarioJson);
+    }
+
+    private Optional<Origin> findUnresolvedOrigin() {
+        return origin.filter(
+                parent -> parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY));
+    }
+
+    /** Returns the specs of the ticks from {@code firstTick} on, and those that {@link #resolveScenarioJson} reads for them. */
+    public List<RunSpec> listSpecsSince(int firstTick) {
+        var specs = new ArrayList<RunSpec>();
+        for (RunSpec spec : listLineage()) {
+            specs.add(spec);
+            if (spec.getForkTick() < firstTick && spec.findUnresolvedOrigin().isEmpty()) {
+                break;
+            }
+        }
+        return specs;
+    }
+
+    /** Returns the blobs of {@link #scenarioFile} in this spec and its ancestors. */
+    public List<BlobRef> listScenarioFiles() {
+        return listLineage().stream()
+                .flatMap(spec -> spec.scenarioFile.stream())
+                .map(ScenarioFile.Reference::blob)
+                .toList();
     }
 
     /** Returns this spec and those of its ancestors, latest first. */
@@ -309,14 +350,108 @@ public record RunSpec(
                 globalPlan,
                 finalTick,
                 snapshotTicks,
-                verifiesAll,
+                getPolicy(),
                 stateBytes,
                 memoryBytes,
                 newOrigin,
                 logBytes,
-                replaysAll,
                 encodedSchema,
-                prefersStandbys);
+                scenarioFile);
+    }
+
+    public boolean isResident() {
+        return scenarioFile.map(ScenarioFile.Reference::isResident).orElse(true);
+    }
+
+    /** Returns the size of the components that a {@link ScenarioFile} has, whether or not they are resident. */
+    public long getScenarioBytes() {
+        return scenarioFile.map(ScenarioFile.Reference::contentBytes).orElseGet(this::sumResidentScenarioBytes);
+    }
+
+    long sumResidentScenarioBytes() {
+        return (long) scenarioJson.length() + globalPlan.length + resultSchema.length;
+    }
+
+    int getScenarioHash() {
+        return scenarioFile.map(ScenarioFile.Reference::scenarioHash).orElseGet(scenarioJson::hashCode);
+    }
+
+    RunSpec withScenarioFile(BlobRef blob) {
+        return replaceScenario(
+                scenarioJson,
+                globalPlan,
+                resultSchema,
+                new ScenarioFile.Reference(blob, getScenarioBytes(), getScenarioHash(), true));
+    }
+
+    RunSpec removeScenarioFile() {
+        return scenarioFile.isEmpty()
+                ? this
+                : new RunSpec(
+                        graphId,
+                        scenarioJson,
+                        modelJar,
+                        globalPlan,
+                        finalTick,
+                        snapshotTicks,
+                        getPolicy(),
+                        stateBytes,
+                        memoryBytes,
+                        origin,
+                        tickLogBytes,
+                        resultSchema);
+    }
+
+    RunSpec evictScenario() {
+        return scenarioFile
+                .filter(ScenarioFile.Reference::isResident)
+                .map(file -> replaceScenario(
+                        StoredVersion.extractVersion(scenarioJson),
+                        new byte[0],
+                        new byte[0],
+                        file.withResidency(false)))
+                .orElse(this);
+    }
+
+    /** Takes the content of {@link #scenarioFile}. */
+    public RunSpec loadScenario(ScenarioFile content) {
+        return replaceScenario(
+                content.scenarioJson(),
+                content.globalPlan(),
+                content.resultSchema(),
+                scenarioFile.orElseThrow().withResidency(true));
+    }
+
+    private RunSpec replaceScenario(String json, byte[] plan, byte[] schema, ScenarioFile.Reference file) {
+        return new RunSpec(
+                graphId,
+                json,
+                modelJar,
+                plan,
+                finalTick,
+                snapshotTicks,
+                getPolicy(),
+                stateBytes,
+                memoryBytes,
+                origin,
+                tickLogBytes,
+                schema,
+                Optional.of(file));
+    }
+
+    /** Applies {@code change} to each spec of the lineage. Returns this instance if none changes. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged lineage keeps its instances.
+    public RunSpec mapLineage(UnaryOperator<RunSpec> change) {
+        RunSpec changed = change.apply(this);
+        Origin parent = changed.origin().orElse(null);
+        if (parent == null) {
+            return changed;
+        }
+        RunSpec ancestor = parent.spec().mapLineage(change);
+        return ancestor == parent.spec()
+                ? changed
+                : changed.withOrigin(
+                        new Origin(ancestor, parent.tick(), parent.executingRunId(), parent.parentRunId()));
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history. */
@@ -328,13 +463,16 @@ public record RunSpec(
                 globalPlan,
                 tick,
                 List.of(),
-                false,
+                switch (check) {
+                    case NONE -> VerificationPolicy.SAMPLED;
+                    case STANDBYS -> VerificationPolicy.PREFERRED;
+                    case REPLAY -> VerificationPolicy.JAR_TWO_PROCESSES;
+                },
                 stateBytes,
                 memoryBytes,
                 origin,
                 tickLogBytes,
-                check == RecomputationCheck.REPLAY,
                 new byte[0],
-                check == RecomputationCheck.STANDBYS);
+                scenarioFile);
     }
 }

@@ -1,5 +1,9 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.protocol.verification.FaultAction;
+import io.tickgraph.protocol.verification.FaultKind;
+import io.tickgraph.protocol.verification.FaultPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -7,15 +11,6 @@ import java.util.stream.IntStream;
 
 /** Applies the {@link RunChange}s of a run's coordinator. */
 final class RunUpdates {
-    /** More discards without a commit between them show a permanent memory fault. */
-    private static final int MAX_CONSECUTIVE_DISCARDS = 20;
-
-    /** A model that fails in one tick usually does so in many shards, any of which may report first. */
-    private static final int MAX_FAULTS_PER_TICK = 2;
-
-    /** Bounds the attempts of an irreproducible model, whose faults need not recur in the same tick. */
-    private static final int MAX_UNCOMMITTED_FAULTS = 4;
-
     private RunUpdates() {}
 
     static RunRecord applyUpdate(ClusterState state, RunRecord original, Command.UpdateRun update) {
@@ -44,20 +39,25 @@ final class RunUpdates {
     private static RunRecord applyChange(ClusterState state, RunRecord run, RunChange change) {
         return switch (change) {
             case RunChange.Commit commit -> applyCommit(run, commit);
+            case RunChange.VerifyTicks(int lastTick) ->
+                run.withProgress(run.progress().verifyTicks(lastTick));
             case RunChange.SetLayout layout ->
                 run.withActivity(run.activity()
-                        .withLayout(layout.workerNames(), layout.shards(), layout.waitReason(), layout.awaitsMemory()));
+                        .withLayout(layout.workerNames(), layout.shards(), layout.waitReason(), layout.awaitsMemory())
+                        .withExaminedWorkers(layout.examinedWorkerNames()));
             case RunChange.AddEvents added -> run.withActivity(run.activity().addEvents(added.events()));
             case RunChange.SetStall stall -> run.withLifecycle(run.lifecycle().withStall(stall.stall()));
             case RunChange.AddSnapshot added ->
-                run.withArchive(run.archive().addSnapshot(added.snapshot(), run.getSpec()));
+                run.withArtifacts(run.artifacts().addSnapshot(added.snapshot(), run.getSpec()));
             case RunChange.SealOutputs seal -> sealOutputs(run, seal);
             case RunChange.ReportFault fault -> applyFault(state, run, fault);
             case RunChange.DiscardTicks discard -> applyDiscard(state, run, discard);
+            case RunChange.AdoptSnapshot(int tick) -> Upgrades.adoptSnapshot(run, tick);
             case RunChange.Fail fail -> retireRun(run, run.lifecycle().withFailure(fail.reason()));
             case RunChange.Complete _ ->
                 run.lifecycle().acceptsCommits()
-                                && run.getCommittedTick() == run.getSpec().finalTick()
+                                && run.progress().getSettledTick()
+                                        == run.getSpec().finalTick()
                         ? run.withLifecycle(run.lifecycle().withPhase(RunState.COMPLETED))
                         : run;
             case RunChange.Retire _ ->
@@ -80,68 +80,66 @@ final class RunUpdates {
         }
         Progress progress = run.progress();
         Activity activity = run.activity().addTimings(commit.timings());
-        return run.withProgress(progress.appendCommit(commit))
+        return releaseRecoverySnapshots(run)
+                .withProgress(progress.appendCommit(commit))
                 .withActivity(commit.pace().map(activity::recordPace).orElse(activity));
     }
 
+    private static RunRecord releaseRecoverySnapshots(RunRecord run) {
+        return run.withArtifacts(run.artifacts()
+                .releaseRecoverySnapshots(run.activity().timings().sumExecutionNanos()));
+    }
+
     private static RunRecord sealOutputs(RunRecord run, RunChange.SealOutputs seal) {
-        if (seal.firstTick() != run.archive().sealedTick() + 1) {
+        if (seal.firstTick() != run.artifacts().sealedTick() + 1) {
             return run;
         }
-        List<Archive.OutputPart> parts = IntStream.range(0, seal.parts().size())
-                .mapToObj(index -> new Archive.OutputPart(
+        List<Artifacts.OutputPart> parts = IntStream.range(0, seal.parts().size())
+                .mapToObj(index -> new Artifacts.OutputPart(
                         seal.parts().get(index),
                         seal.firstTick(),
                         seal.lastTick(),
                         seal.tableNames().isEmpty()
-                                ? Archive.OutputPart.ALL_TABLES
+                                ? Artifacts.OutputPart.ALL_TABLES
                                 : seal.tableNames().get(index)))
                 .toList();
-        return run.withArchive(run.archive().replaceOutputs(seal.firstTick(), seal.lastTick(), parts));
+        return run.withArtifacts(run.artifacts().replaceOutputs(seal.firstTick(), seal.lastTick(), parts));
     }
 
     private static RunRecord applyFault(ClusterState state, RunRecord run, RunChange.ReportFault fault) {
         int committedTick = run.getCommittedTick();
-        if (fault.tick() <= committedTick || isRecurrence(state, run, fault)) {
+        List<Progress.Discard> discards = run.progress().discards();
+        boolean isRecurrence = state.isBeforeVersionFour()
+                ? !discards.isEmpty() && discards.getLast().faultTick() > committedTick
+                : exhaustsAttempts(run, FaultKind.EXCEPTION, fault.shard(), fault.tick());
+        if (fault.tick() <= committedTick || isRecurrence) {
             Lifecycle failed = run.lifecycle().withFailure(fault.reason());
             return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
         return discardTail(run, new Progress.Discard(committedTick, fault.tick(), fault.shard(), fault.machines()));
     }
 
-    private static boolean isRecurrence(ClusterState state, RunRecord run, RunChange.ReportFault fault) {
-        List<Progress.Discard> discards = run.progress().discards();
-        if (state.isBeforeVersionFour()) {
-            return !discards.isEmpty() && discards.getLast().faultTick() > run.getCommittedTick();
-        }
-        List<Progress.Discard> uncommitted = discards.stream()
-                .filter(earlier -> earlier.faultTick() > run.getCommittedTick())
-                .toList();
-        List<Integer> shardsOfTick = uncommitted.stream()
-                .filter(earlier -> earlier.faultTick() == fault.tick())
-                .map(Progress.Discard::faultShard)
-                .toList();
-        return shardsOfTick.contains(fault.shard())
-                || shardsOfTick.size() >= MAX_FAULTS_PER_TICK
-                || uncommitted.size() >= MAX_UNCOMMITTED_FAULTS;
+    /** The coordinators of earlier releases reported every fault, and left the limit of attempts to this class. */
+    private static boolean exhaustsAttempts(RunRecord run, FaultKind kind, int shard, int tick) {
+        return FaultPolicy.selectAction(
+                        VerificationPolicy.SAMPLED, kind, FaultHistories.readHistory(run, shard, tick, true))
+                == FaultAction.FAIL;
     }
 
     private static RunRecord applyDiscard(ClusterState state, RunRecord run, RunChange.DiscardTicks discard) {
         int committedTick = run.getCommittedTick();
-        long consecutiveCount = run.progress().discards().stream()
-                .filter(earlier -> earlier.committedTick() == committedTick
-                        && (state.isBeforeVersionFour() || earlier.faultTick() == committedTick))
-                .count();
-        return consecutiveCount < MAX_CONSECUTIVE_DISCARDS
-                ? discardTail(run, new Progress.Discard(committedTick, committedTick, 0, discard.machines()))
-                : applyChange(
-                        state,
-                        run,
-                        new RunChange.Fail(
-                                discard.reason() + "; " + consecutiveCount + " earlier attempts failed too"));
+        boolean isExhausted = state.isBeforeVersionFour()
+                ? run.progress().discards().stream()
+                                .filter(earlier -> earlier.committedTick() == committedTick)
+                                .count()
+                        >= FaultPolicy.MAX_CORRUPT_DISCARDS
+                : exhaustsAttempts(run, FaultKind.CORRUPT_MEMORY, -1, committedTick);
+        return isExhausted
+                ? retireRun(run, run.lifecycle().withFailure(FaultPolicy.describeExhaustion(discard.reason())))
+                : discardTail(run, new Progress.Discard(committedTick, committedTick, 0, discard.machines()));
     }
 
-    private static RunRecord discardTail(RunRecord run, Progress.Discard discard) {
+    static RunRecord discardTail(RunRecord run, Progress.Discard discard) {
         Progress progress = run.progress();
         var discards = new ArrayList<>(progress.discards());
         discards.add(discard);
@@ -151,8 +149,8 @@ final class RunUpdates {
 
     /** Drops the frontier, which only a coordinator needs, so that finished runs keep the commit log small. */
     static RunRecord retireRun(RunRecord run, Lifecycle retired) {
-        Archive archive = run.archive();
-        return run.withArchive(new Archive(archive.snapshots(), archive.outputParts(), run.getOutputTick()))
+        Artifacts artifacts = releaseRecoverySnapshots(run).artifacts();
+        return run.withArtifacts(new Artifacts(artifacts.snapshots(), artifacts.outputParts(), run.getOutputTick()))
                 .withProgress(run.progress().withFrontier(Optional.empty()))
                 .withLifecycle(retired);
     }

@@ -24,10 +24,6 @@ public record ScenarioSource(String name, List<String> overrides) {
                 abbreviateText(name), shown.map(ScenarioSource::abbreviateText).toList());
     }
 
-    long estimateSizeBytes() {
-        return name.length() + overrides.stream().mapToLong(String::length).sum();
-    }
-
     private static String abbreviateText(String text) {
         String line = text.replaceAll("\\p{Cc}+", " ");
         return line.codePointCount(0, line.length()) <= MAX_CODE_POINT_COUNT

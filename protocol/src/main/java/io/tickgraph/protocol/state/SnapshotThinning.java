@@ -17,12 +17,12 @@ public final class SnapshotThinning {
      * @param retained those that must stay
      * @param maxGapNanos the longest gap to leave, in execution time; {@link Long#MAX_VALUE} removes all others
      */
-    public static List<Archive.Snapshot> listRemovals(
-            List<Archive.Snapshot> automatic, List<Archive.Snapshot> retained, RunSpec spec, long maxGapNanos) {
+    public static List<Artifacts.Snapshot> listRemovals(
+            List<Artifacts.Snapshot> automatic, List<Artifacts.Snapshot> retained, RunSpec spec, long maxGapNanos) {
         var remaining = new ArrayList<>(automatic);
-        var removals = new ArrayList<Archive.Snapshot>();
+        var removals = new ArrayList<Artifacts.Snapshot>();
         List<Integer> retainedTicks =
-                retained.stream().map(Archive.Snapshot::getTick).toList();
+                retained.stream().map(Artifacts.Snapshot::getTick).toList();
         while (true) {
             Optional<Integer> selected = IntStream.range(0, remaining.size())
                     .filter(index -> computeGapNanos(remaining, index, spec) <= maxGapNanos)
@@ -38,7 +38,7 @@ public final class SnapshotThinning {
     }
 
     /** The gap is unknown for the latest snapshot, and for one that a fork has inherited, whose time is its parent's. */
-    private static long computeGapNanos(List<Archive.Snapshot> snapshots, int index, RunSpec spec) {
+    private static long computeGapNanos(List<Artifacts.Snapshot> snapshots, int index, RunSpec spec) {
         if (index == snapshots.size() - 1 || snapshots.get(index).getTick() < spec.getForkTick()) {
             return Long.MAX_VALUE;
         }

@@ -100,4 +100,8 @@ public record Submission(
     Submission withAdmission(Admission value) {
         return new Submission(requestId, epochMillis, spec, replicaCount, recomputation, labels, value);
     }
+
+    Submission withSpec(RunSpec value) {
+        return new Submission(requestId, epochMillis, value, replicaCount, recomputation, labels, admission);
+    }
 }

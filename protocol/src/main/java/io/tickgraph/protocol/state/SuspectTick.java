@@ -46,6 +46,6 @@ public record SuspectTick(long runId, int tick, long executingRunId, int inputHa
 
     private static int hashInputs(RunRecord run, int tick) {
         RunSpec spec = run.getSpec().getSpecAt(tick);
-        return Objects.hash(spec.graphId(), spec.scenarioJson(), spec.getForkTick());
+        return Objects.hash(spec.graphId(), spec.getScenarioHash(), spec.getForkTick());
     }
 }

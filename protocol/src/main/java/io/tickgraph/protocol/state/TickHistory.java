@@ -5,6 +5,8 @@ import io.tickgraph.storage.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +50,24 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segm
             index += count;
         }
         return range;
+    }
+
+    /** Returns all summaries in {@code firstTick..lastTick} inclusive. The stream reads one stored segment at a time. */
+    public Stream<TickSummary> streamRange(int firstTick, int lastTick, Function<Segment, HistoryFile> readSegment) {
+        List<Segment> segments = listSegments(firstTick, lastTick);
+        // A blob may also have the ticks of the previous segment, which has replaced them.
+        return IntStream.rangeClosed(0, segments.size())
+                .boxed()
+                .flatMap(index -> index == segments.size()
+                        ? getRange(Math.max(0, firstTick), Math.max(-1, lastTick)).stream()
+                        : readSegment
+                                .apply(segments.get(index))
+                                .getRange(
+                                        index == 0
+                                                ? firstTick
+                                                : segments.get(index - 1).lastTick() + 1,
+                                        segments.get(index).lastTick())
+                                .stream());
     }
 
     /** Returns the stored segments that have a tick in {@code firstTick..lastTick} inclusive. */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * What is kept of one committed tick.
  *
  * @param positionHash of the shards' log positions, which also cover their signals and output rows; {@link #NO_HASH} unless
- *     the run {@linkplain RunSpec#hashesPositions hashes them}
+ *     the run {@linkplain ClusterState#hasReproduciblePositions has reproducible positions}
  */
 public record TickSummary(
         int tick,
@@ -38,7 +38,7 @@ public record TickSummary(
     private boolean isReproducedBy(TickSummary other) {
         return digest == other.digest
                 && Arrays.equals(counters, other.counters)
-                && (positionHash == NO_HASH || positionHash == other.positionHash);
+                && (positionHash == NO_HASH || other.positionHash == NO_HASH || positionHash == other.positionHash);
     }
 
     /** Returns this summary with the hash of the positions in {@code after}, the frontier of its tick. */
@@ -52,6 +52,6 @@ public record TickSummary(
     }
 
     public long estimateSizeBytes() {
-        return (counters.length + 3L) * Long.BYTES;
+        return (counters.length + 6L) * Long.BYTES;
     }
 }

@@ -1,19 +1,17 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredVersion;
 import java.util.List;
 
 /**
- * Identifies the runs whose ticks this release may compute differently without a fault, as described in {@link
- * ModelLoader#hasUnrewrittenJar}. A difference fails the execution that finds it, but makes no stored tick suspect.
+ * Identifies the runs whose ticks this release may compute differently without a fault, since it
+ * rewrites more of their jars. A difference fails the execution that finds it, but makes no stored tick suspect.
  */
 final class UnrewrittenJars {
     private UnrewrittenJars() {}
 
     private static boolean hasUnrewrittenJar(RunSpec spec) {
-        return spec.modelJar().isPresent() && ModelLoader.hasUnrewrittenJar(Scenario.parseJson(spec.scenarioJson()));
+        return spec.modelJar().isPresent() && StoredVersion.isFirstVersion(spec.scenarioJson());
     }
 
     /** From format version 4, this includes the jars of all earlier releases, which rewrote fewer calls. */

@@ -7,10 +7,7 @@ import java.util.List;
 
 /** Tells from a run's record which of its committed ticks two machines have executed. */
 public final class VerifiedTicks {
-    /** Begins the detail of a {@code VERIFICATION} event that starts commits without a second execution. */
-    public static final String UNVERIFIED_PREFIX = "Ticks are committed after one execution";
-
-    /** Bounds the size of a run's record. The ticks of a dropped range count as executed once. */
+    /** Bounds the size of a run's record. The ticks of a dropped range count as executed on one machine. */
     private static final int MAX_RANGE_COUNT = 64;
 
     private VerifiedTicks() {}
@@ -18,13 +15,13 @@ public final class VerifiedTicks {
     /** The ticks {@code firstTick..lastTick} inclusive. */
     public record Range(int firstTick, int lastTick) {}
 
-    /** Returns the ascending {@code ranges} with the verified ticks of {@code commit}, and without the shortest if they are too many. */
+    /** Returns the ascending {@code ranges} with the agreed ticks of {@code commit}, and without the shortest if they are too many. */
     static List<Range> appendCommit(List<Range> ranges, RunChange.Commit commit) {
-        if (commit.verifiedTickCount() == 0) {
+        if (commit.agreedTickCount() == 0) {
             return ranges;
         }
         int firstTick = commit.ticks().getFirst().tick();
-        int lastTick = firstTick + commit.verifiedTickCount() - 1;
+        int lastTick = firstTick + commit.agreedTickCount() - 1;
         var extended = new ArrayList<>(ranges);
         if (!ranges.isEmpty() && ranges.getLast().lastTick() == firstTick - 1) {
             firstTick = extended.removeLast().firstTick();
@@ -44,25 +41,18 @@ public final class VerifiedTicks {
                 .toList();
     }
 
-    /** Returns whether the last {@code VERIFICATION} event has started commits without a second execution. */
-    public static boolean endsUnverified(List<RunEvent> events) {
-        return events.reversed().stream()
-                .filter(event -> event.type() == RunEvent.Type.VERIFICATION)
-                .limit(1)
-                .anyMatch(event -> event.detail().startsWith(UNVERIFIED_PREFIX));
-    }
-
     /**
      * Returns whether two machines have agreed on the committed {@code tick} of a built-in model. A later execution that
      * differs is then the faulty one. In a jar, it may also show that the model is irreproducible.
      */
-    public static boolean isIndisputable(RunRecord run, int tick) {
+    public static boolean isAgreedByTwoMachines(RunRecord run, int tick) {
         RunSpec spec = run.getSpec().getSpecAt(tick);
-        if (tick > run.getLastTrustedTick() || spec.modelJar().isPresent() || spec.replaysAll()) {
+        if (tick > run.getLastTrustedTick()
+                || spec.modelJar().isPresent()
+                || spec.getPolicy().checksDeterminism()) {
             return false;
         }
-        return spec.verifiesAll()
-                || tick <= run.getVerifiedTick()
+        return spec.getPolicy().requiresTwoMachines()
                 || run.progress().verifiedRanges().stream()
                         .anyMatch(range -> range.firstTick() <= tick && tick <= range.lastTick());
     }

@@ -12,7 +12,7 @@ import java.util.zip.InflaterInputStream;
 
 /** The stored form of states, commands and histories: one byte with the format version, then the record. */
 final class VersionedCodec<T> {
-    static final byte FORMAT_VERSION = 4;
+    static final byte FORMAT_VERSION = 5;
 
     private final String typeName;
     private final byte writtenVersion;

@@ -14,6 +14,14 @@ public sealed interface TransferPriority {
         /** The most by which pacing a file prolongs a repair. */
         private static final long FILE_DURATION_NANOS = 10 * SECOND_NANOS;
 
+        /** 10 MB/s, which takes about a tenth of a core at either end. */
+        private static final long LIGHT_FILE_NANOS_PER_BYTE = 100;
+
+        /** For the graph file of a light shard, which the next failure may need within seconds. */
+        public static Repair createForLightFile(long sizeBytes) {
+            return new Repair(sizeBytes, Math.min(FILE_DURATION_NANOS, LIGHT_FILE_NANOS_PER_BYTE * sizeBytes));
+        }
+
         public static Repair createForFile(long sizeBytes) {
             return new Repair(sizeBytes, FILE_DURATION_NANOS);
         }

@@ -104,6 +104,26 @@ final class CoordinatorSession implements CoordinatorView {
     }
 
     @Override
+    public int getVerifiedTick(int shard) {
+        if (lastPoll == null) {
+            return -1;
+        }
+        return hasDeferredTicks(shard) ? lastPoll.verification().verifiedTicks()[shard] : lastPoll.committedTick();
+    }
+
+    @Override
+    public boolean hasDeferredTicks(int shard) {
+        return lastPoll != null
+                && lastPoll.verification().verifiedTicks().length > 0
+                && lastPoll.verification().verifiedTicks()[shard] < lastPoll.committedTick();
+    }
+
+    @Override
+    public int getDueTick() {
+        return lastPoll == null ? -1 : lastPoll.verification().dueTick();
+    }
+
+    @Override
     public int getSealedTick() {
         return sealedTick;
     }
@@ -124,12 +144,22 @@ final class CoordinatorSession implements CoordinatorView {
 
     @Override
     public boolean needsLocalReplay(int shard) {
-        return lastPoll != null && lastPoll.localReplayShards().get(shard) && placement.hasRole(shard, Role.PRIMARY);
+        return lastPoll != null
+                && lastPoll.verification().localReplayShards().get(shard)
+                && placement.hasRole(shard, Role.PRIMARY);
     }
 
     @Override
     public boolean needsRepetition(int shard) {
-        return (shard == 0 && spec.repeatsFirstShard()) || placement.hasSingleExecutor();
+        return spec.getPolicy().checksDeterminism()
+                && ((shard == 0 && spec.repeatsFirstShard()) || placement.hasSingleExecutor());
+    }
+
+    @Override
+    public boolean needsGraphCheck(int shard) {
+        return lastPoll != null
+                && lastPoll.verification().graphCheckShards().get(shard)
+                && placement.hasRole(shard, Role.PRIMARY);
     }
 
     @Override
@@ -149,8 +179,22 @@ final class CoordinatorSession implements CoordinatorView {
 
     @Override
     public void reportCorruption(int shard, int tick, String detail) {
-        LOGGER.warn("Corruption in runId={} shard={} tick={}: {}", epoch.runId(), shard, tick, detail);
-        sendReport(new Report.Corruption(getSender(), shard, tick, detail));
+        sendCorruption(new Report.Corruption(getSender(), shard, tick, detail, false));
+    }
+
+    @Override
+    public void reportDifference(int shard, int tick, String detail) {
+        sendCorruption(new Report.Corruption(getSender(), shard, tick, detail, true));
+    }
+
+    private void sendCorruption(Report.Corruption report) {
+        LOGGER.warn(
+                "Corruption in runId={} shard={} tick={}: {}",
+                epoch.runId(),
+                report.shard(),
+                report.tick(),
+                report.detail());
+        sendReport(report);
     }
 
     @Override

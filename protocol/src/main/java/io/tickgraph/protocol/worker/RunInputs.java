@@ -8,9 +8,12 @@ import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.verification.FaultKind;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.execution.CheckpointOutput;
 import io.tickgraph.protocol.worker.replica.Replica;
@@ -22,6 +25,7 @@ import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.MappedFile;
 import io.tickgraph.storage.RunFiles;
+import io.tickgraph.storage.SnapshotBlob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -79,7 +83,7 @@ final class RunInputs {
         scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
     }
 
-    /** Returns none until the model is loaded. A run that replays all ticks has a second one, for another JVM. */
+    /** Returns none until the model is loaded. A jar whose determinism is checked has a second one, as has a run with local replays. */
     List<ShardProgram> getPrograms() {
         return programs;
     }
@@ -87,7 +91,6 @@ final class RunInputs {
     /** Takes the programs of the previous generation, if there are any, instead of loading the model again. */
     void reusePrograms(List<ShardProgram> previous) {
         programs = previous;
-        isLoadingProgram = !previous.isEmpty();
     }
 
     Optional<Report.Fault> findFault() {
@@ -147,27 +150,61 @@ final class RunInputs {
             required = needed;
             blobs.requireBlobs(RunFiles.getDirectory(run.getId()), needed, onChange);
             coordinator.getPlacement().memberShards.forEach(this::paceTopologyFetch);
+            preferSourcesWithoutPrimaries();
             snapshots.forEach(snapshot -> blobs.paceFetch(snapshot, () -> TransferPriority.URGENT));
         }
     }
 
-    /** A repair fetches the graph file of a heavy shard within the checkpoint budget; the start of a run does not. */
+    /** Sending a graph file takes CPU time from the sender's ticks, for which the whole run waits. */
+    private void preferSourcesWithoutPrimaries() {
+        LocalPlacement placement = coordinator.getPlacement();
+        List<String> addresses = placement.listFollowerAddresses();
+        placement.memberShards.stream()
+                .filter(shard -> !placement.isSource(shard))
+                .forEach(shard -> blobs.preferSources(run.getTopology(shard), addresses));
+    }
+
+    /** A repair fetches the graph file within the checkpoint budget, unless the run waits for a light shard's or has just started. */
     private void paceTopologyFetch(int shard) {
-        if (run.spec().isHeavy(shard)
-                && coordinator.getCommittedTick() >= 0
-                && !coordinator.getPlacement().isSource(shard)) {
-            BlobRef topology = run.getTopology(shard);
+        if (coordinator.getCommittedTick() < 0 || coordinator.getPlacement().isSource(shard)) {
+            return;
+        }
+        BlobRef topology = run.getTopology(shard);
+        if (run.spec().isHeavy(shard)) {
             blobs.paceFetch(
                     topology,
                     () -> coordinator.canDeferRepair(shard)
                             ? TransferPriority.Repair.createForFile(topology.sizeBytes())
                             : TransferPriority.URGENT);
+        } else if (isThirdReplica(shard)) {
+            blobs.paceFetch(
+                    topology,
+                    () -> isThirdReplica(shard)
+                            ? TransferPriority.Repair.createForLightFile(topology.sizeBytes())
+                            : TransferPriority.URGENT);
         }
+    }
+
+    /** Returns whether neither ticks nor their second execution wait for this worker's graph file of {@code shard}. */
+    private boolean isThirdReplica(int shard) {
+        LocalPlacement placement = coordinator.getPlacement();
+        return placement.hasRole(shard, Role.STORAGE) || placement.hasRole(shard, Role.RESERVE);
+    }
+
+    /** Returns whether the model must be loaded, or loaded again for a second execution that shares no parameter with the first. */
+    boolean lacksProgram() {
+        return programs.size() < countNeededPrograms();
+    }
+
+    private int countNeededPrograms() {
+        boolean needsSecond = run.spec().getPolicy().checksDeterminism()
+                || coordinator.getPlacement().memberShards.stream().anyMatch(coordinator::needsLocalReplay);
+        return needsSecond ? 2 : 1;
     }
 
     private void loadProgram() {
         Optional<BlobRef> jar = run.spec().modelJar();
-        if (isLoadingProgram || (jar.isPresent() && !blobs.containsBlob(jar.get()))) {
+        if (isLoadingProgram || !lacksProgram() || (jar.isPresent() && !blobs.containsBlob(jar.get()))) {
             return;
         }
         isLoadingProgram = true;
@@ -184,11 +221,14 @@ final class RunInputs {
     }
 
     private void configureProgram(byte[] jar) {
+        List<ShardProgram> existing = programs;
+        int count = countNeededPrograms();
         scope.submit(
                 Environment.Lane.COMPUTE,
-                () -> loadPrograms(jar),
+                () -> loadPrograms(jar, existing, count),
                 loaded -> {
                     programs = loaded;
+                    isLoadingProgram = false;
                     programError = "";
                     onChange.run();
                 },
@@ -201,7 +241,7 @@ final class RunInputs {
                                 -1,
                                 coordinator.getCommittedTick() + 1,
                                 String.valueOf(failure.getMessage()),
-                                Report.Fault.Kind.PERMANENT));
+                                FaultKind.PERMANENT));
                     } else {
                         // The model was loaded at submission, so this worker is the cause.
                         programError = "Cannot load the model: " + failure;
@@ -210,13 +250,12 @@ final class RunInputs {
                 });
     }
 
-    private List<ShardProgram> loadPrograms(byte[] jar) {
+    private List<ShardProgram> loadPrograms(byte[] jar, List<ShardProgram> existing, int count) {
         String scenarioJson = run.spec().resolveScenarioJson();
         String manifestJson = run.graph().manifestJson();
-        ShardProgram first = engine.loadProgram(scenarioJson, manifestJson, jar);
-        return run.spec().replaysAll()
-                ? List.of(first, engine.loadSecondProgram(scenarioJson, manifestJson, jar))
-                : List.of(first);
+        ShardProgram first =
+                existing.isEmpty() ? engine.loadProgram(scenarioJson, manifestJson, jar) : existing.getFirst();
+        return count > 1 ? List.of(first, engine.loadSecondProgram(scenarioJson, manifestJson, jar)) : List.of(first);
     }
 
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {
@@ -235,8 +274,7 @@ final class RunInputs {
                 // The long imports of many forks must not take all threads from the short disk tasks.
                 blob.sizeBytes() < MAX_CONCURRENT_IMPORT_BYTES ? Environment.Lane.DISK : Environment.Lane.BACKGROUND,
                 input -> {
-                    CheckpointFile.Reader reader =
-                            CheckpointFile.openReader(input, CheckpointFile.SNAPSHOT_RUN_KEY, shard);
+                    CheckpointFile.Reader reader = SnapshotBlob.openReader(input, shard);
 
                     CheckpointFile.writeCheckpoint(
                             new CheckpointOutput(scope, transfers, file),

@@ -153,7 +153,7 @@ final class RunSlot {
             RunSpec spec = newDescriptor.spec();
             if (!newDescriptor.discards().isEmpty()
                     && (newDescriptor.discards().getLast().hasUnconfirmedFault()
-                            || (spec.awaitsStandbys() && !spec.replaysAll()))) {
+                            || spec.getPolicy().attributesDifferencesToMachines())) {
                 stopPrograms();
             }
         }
@@ -221,7 +221,8 @@ final class RunSlot {
                 order.spec().modelJar().isPresent() ? environment.createSeparateLanes() : environment,
                 runId,
                 Math.max(MIN_CPU_WEIGHT_BYTES, order.spec().getRequiredMemoryBytes()));
-        var scope = new TaskScope(environment, cpuShare, runId);
+        var scope = new TaskScope(
+                environment, environment.getSettings().scaleForRun(order.spec().getShardCount()), cpuShare, runId);
         var generation = new Generation(
                 RunDescription.create(order, settings.clusterId()),
                 scope,
@@ -236,7 +237,8 @@ final class RunSlot {
                 () -> Math.max(
                         0,
                         services.freeDiskBytes().getAsLong() - services.heap().getSpillReserveBytes(runId)),
-                runId);
+                runId,
+                generation.description().getFirstValidGeneration());
         state = new Recovering(generation);
         scope.submit(
                 Environment.Lane.DISK,

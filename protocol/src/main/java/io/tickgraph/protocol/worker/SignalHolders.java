@@ -1,7 +1,6 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
@@ -29,7 +28,7 @@ record SignalHolders(
     @Override
     public void visitStandbyBuffers(Consumer<SpillableBytes> visitor) {
         coordinator.getPlacement().memberShards.stream()
-                .filter(shard -> coordinator.getPlacement().hasRole(shard, Role.STANDBY))
+                .filter(coordinator.getPlacement()::isOptionalStandby)
                 .flatMap(shard -> Stream.ofNullable(executors.apply(shard)))
                 .forEach(loaded -> loaded.visitBuffers(visitor));
     }

@@ -19,6 +19,7 @@ import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.execution.GraphPreloader;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
 import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.storage.Disk;
@@ -42,6 +43,8 @@ public final class Worker implements Node {
     private final WorkerServices services;
     private final SequenceWitness witness;
     private final GenerationWorker generation;
+    private final GraphPreloader preloader;
+    private final LatenessProbe lateness;
     private final Map<Long, RunSlot> runs = new TreeMap<>();
     private final RunPrecedence precedence = new RunPrecedence();
     private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
@@ -74,7 +77,10 @@ public final class Worker implements Node {
                 new HeapBudget(settings.heapBytes()),
                 transfers);
         blobs.setTransferScheduler(transfers);
+        preloader = new GraphPreloader(environment, services.residentBlobs(), memory, runs::isEmpty);
+        blobs.setClientBlobListener(preloader::addFile);
         witness = new SequenceWitness(environment, disk);
+        lateness = new LatenessProbe(environment, () -> hasRuns);
         generation = new GenerationWorker(
                 environment, blobs, settings.identity(), settings.coreCount(), GraphGenerator.getUsableHeapBytes());
     }
@@ -105,6 +111,7 @@ public final class Worker implements Node {
         witness.recordWitness(stored.witness());
         freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
+        lateness.scheduleSample();
         measureDiskLater();
     }
 
@@ -160,9 +167,22 @@ public final class Worker implements Node {
         // Every request is repeated on a timer, so a lost connection needs no action.
     }
 
+    public BlobNode getBlobNode() {
+        return blobs;
+    }
+
+    public TransferScheduler getTransferScheduler() {
+        return services.transfers();
+    }
+
     /** Returns whether the last heartbeat listed a run. Thread-safe. */
     public boolean hasRuns() {
         return hasRuns;
+    }
+
+    /** Returns whether a client has just stored a large graph. Thread-safe. */
+    public boolean expectsRun() {
+        return preloader.isActive();
     }
 
     private RunSlot getSlot(long runId) {
@@ -189,7 +209,8 @@ public final class Worker implements Node {
                 settings.checkpointBytesPerSecond(),
                 services.transfers().getWrittenBytes(),
                 usage,
-                services.disk().hasFault());
+                services.disk().hasFault(),
+                lateness.getLatenessNanos());
         var heartbeat = new ClusterMessage.WorkerHeartbeat(
                 settings.identity(), capacity, witness.getWitness(), heartbeatIntervalNanos);
         settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));

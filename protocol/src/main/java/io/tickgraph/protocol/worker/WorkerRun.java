@@ -19,6 +19,7 @@ import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.LocalReplays;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
 import io.tickgraph.protocol.worker.execution.ProcessAssignment;
+import io.tickgraph.protocol.worker.execution.ReserveQueue;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
 import io.tickgraph.protocol.worker.execution.SnapshotWriter;
@@ -35,6 +36,7 @@ import io.tickgraph.protocol.worker.replication.LogFollower;
 import io.tickgraph.protocol.worker.replication.LogSender;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -61,12 +63,18 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final LogFollower logFollower;
     private final VerificationQueue verifications;
     private final GraphVerifier graphVerifier;
+    private final ReserveQueue reserves;
     private final CheckpointServer checkpointServer;
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
     private final LocalReplays localReplays;
     private final @Nullable ShardRunner[] runners;
+
+    /** The shards that have had a record of the message that is being handled, so that one task replays them all. */
+    private @Nullable BitSet receivingShards;
+
+    private Order.@Nullable Poll unansweredPoll;
 
     WorkerRun(WorkerServices services, RunSlot.Generation generation, ReplicaRecovery recovery) {
         WorkerSettings settings = services.settings();
@@ -95,7 +103,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 run.getId(),
                 store.getDirectory(),
                 new SignalHolders(scope, session, store, this::findLoaded, this::visitOtherBuffers));
-        var processes = new ProcessAssignment(session, inputs::getPrograms);
+        var processes = new ProcessAssignment(
+                session, inputs::getPrograms, run.spec().getPolicy().checksDeterminism());
         Function<MemoryBudget.Use, ShardLoader> createLoader = use -> new ShardLoader(
                 run, topologies, store.getDirectory(), services.memory(), heap, generation.resources(), processes, use);
         loader = createLoader.apply(MemoryBudget.Use.MEMBER);
@@ -119,6 +128,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 logSender::hasSubscribedSuccessor,
                 logSender::sendPendingRecords);
         graphVerifier = new GraphVerifier(scope);
+        reserves = new ReserveQueue(settings.coreCount());
         checkpointServer = new CheckpointServer(scope, run, store, transfers);
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
@@ -137,10 +147,11 @@ final class WorkerRun implements ReplicaStore.Listener {
                 scope, run, session, services.blobs(), store.getDirectory(), snapshots, heap, this::getRunner);
         localReplays = new LocalReplays(
                 scope,
+                run.spec(),
                 session,
                 store,
                 services.memory(),
-                replayLoader::hasHeapForReplays,
+                replayLoader::tryHoldReplayHeap,
                 processes,
                 this::getRunner,
                 shard -> createRunner(replayLoader, shard));
@@ -190,11 +201,15 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     @Override
     public void handleAppend(int shard) {
+        logSender.handleAppend(shard);
         if (session.getPlacement().isSource(shard)) {
             verifications.handleAppend();
         }
-        advanceRunner(shard);
-        localReplays.handleAppend(shard);
+        if (receivingShards == null) {
+            replayAppendedRecords(shard);
+        } else {
+            receivingShards.set(shard);
+        }
     }
 
     @Override
@@ -243,8 +258,22 @@ final class WorkerRun implements ReplicaStore.Listener {
         }
     }
 
+    /** The polls that have queued up during a pause or an overload get one answer, since each costs time for every replica. */
     private void handlePoll(Order.Poll poll) {
         session.acceptPoll(poll);
+        if (unansweredPoll == null) {
+            scope.schedule(0, () -> {
+                Order.Poll lastPoll = Objects.requireNonNull(unansweredPoll);
+                unansweredPoll = null;
+                if (lastPoll.run().equals(session.getSender().run())) {
+                    answerPoll(lastPoll);
+                }
+            });
+        }
+        unansweredPoll = poll;
+    }
+
+    private void answerPoll(Order.Poll poll) {
         loader.updateHeapClaim();
         exchange.dropCommittedTicks();
         var statuses = new ArrayList<Report.ReplicaStatus>();
@@ -277,6 +306,9 @@ final class WorkerRun implements ReplicaStore.Listener {
                 getExecutorError(),
                 loader.computeExecutorLimits()));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
+        if (inputs.lacksProgram()) {
+            inputs.acquireInputs();
+        }
         localReplays.advanceReplays();
         checkpointWriter.advanceCheckpoints();
         if (heap.hasSpillFiles()) {
@@ -299,11 +331,20 @@ final class WorkerRun implements ReplicaStore.Listener {
     /** A follower subscribes again to the records that it has dropped. */
     private void receiveRecords(PeerMessage.Records message) {
         if (!heap.isOverflowing()) {
+            var shards = new BitSet();
+            receivingShards = shards;
             logFollower.handleRecords(message);
+            receivingShards = null;
+            shards.stream().forEach(this::replayAppendedRecords);
             heap.recordAllocation(message.records().stream()
                     .mapToLong(record -> record.bytes().length)
                     .sum());
         }
+    }
+
+    private void replayAppendedRecords(int shard) {
+        advanceRunner(shard);
+        localReplays.handleAppend(shard);
     }
 
     private void discardUnreadableBatches() {
@@ -361,6 +402,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 Optional.ofNullable(loaded).map(LoadedShard::getStatus),
                 getRunner(shard).lacksMemory(),
                 localReplays.findReproducedTick(shard),
+                getRunner(shard).findGraphVerifiedTick(),
+                localReplays.defersReplay(shard),
                 heap.getRefusedSignals().getSizeBytes(shard, session.getCommittedTick()));
     }
 
@@ -386,8 +429,8 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     private List<ShardRunner> listAwaitedReplays() {
         Stream<ShardRunner> standbys = session.getPlacement().memberShards.stream()
-                .filter(shard ->
-                        run.spec().awaitsStandbys() && session.getPlacement().isStandby(shard))
+                .filter(shard -> run.spec().getPolicy().verifiesEveryTick()
+                        && session.getPlacement().isStandby(shard))
                 .map(this::getRunner);
         return Stream.concat(standbys, localReplays.streamRunners()).toList();
     }
@@ -398,7 +441,8 @@ final class WorkerRun implements ReplicaStore.Listener {
     }
 
     private ShardRunner createRunner(ShardLoader shardLoader, int shard) {
-        return new ShardRunner(scope, session, store, shardLoader, exchange, verifications, graphVerifier, shard);
+        return new ShardRunner(
+                scope, session, store, shardLoader, exchange, verifications, graphVerifier, reserves, shard);
     }
 
     private ShardRunner getRunner(int shard) {

@@ -5,10 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Priority;
@@ -348,11 +349,11 @@ class AdmissionTest {
         long runId = submitRun(1);
         scheduleRuns();
         for (long sizeMib : new long[] {300, 400}) {
-            assertEquals(1, fixture.getRun(finishedId).archive().snapshots().size());
+            assertEquals(1, fixture.getRun(finishedId).artifacts().snapshots().size());
             diskBytesByRun.put(runId, sizeMib * MIB);
             resolveOvercommitAfter(1);
         }
-        assertEquals(List.of(), fixture.getRun(finishedId).archive().snapshots());
+        assertEquals(List.of(), fixture.getRun(finishedId).artifacts().snapshots());
     }
 
     /** The free space exceeds the run's estimate, and each snapshot is too small to be dropped without a stall. */
@@ -417,7 +418,8 @@ class AdmissionTest {
         resolveOvercommitAfter(20);
         assertEquals(1, countSnapshots(), "The older backup frees enough");
         assertEquals(
-                7, fixture.getRun(cancelledId).archive().snapshots().getFirst().getTick());
+                7,
+                fixture.getRun(cancelledId).artifacts().snapshots().getFirst().getTick());
     }
 
     private long startRunWithTwoBackups(long backupBytes) {
@@ -426,7 +428,7 @@ class AdmissionTest {
         for (int firstTick : new int[] {0, 4}) {
             var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, firstTick + 3);
             var blobs = List.of(new BlobRef(String.valueOf(firstTick).repeat(64), backupBytes));
-            var backup = new Archive.Snapshot(commit.frontier(), blobs, true, (1 + firstTick) * SECOND_NANOS);
+            var backup = new Artifacts.Snapshot(commit.frontier(), blobs, true, (1 + firstTick) * SECOND_NANOS);
             fixture.updateRun(runId, commit, new RunChange.AddSnapshot(backup));
         }
         return runId;
@@ -442,7 +444,7 @@ class AdmissionTest {
             for (int tick = 0; tick < executionMinutes.length; tick++) {
                 var commit = (RunChange.Commit) StateFixture.createCommit(tick, tick);
                 var blobs = List.of(new BlobRef((runId + "" + tick).repeat(32), 20 * MIB));
-                var snapshot = new Archive.Snapshot(
+                var snapshot = new Artifacts.Snapshot(
                         commit.frontier(), blobs, false, 60 * SECOND_NANOS * executionMinutes[tick]);
                 fixture.updateRun(runId, commit, new RunChange.AddSnapshot(snapshot));
             }
@@ -459,14 +461,14 @@ class AdmissionTest {
         assertEquals(
                 List.of(0, 2, 3),
                 fixture.getRun(liveId).listAutomaticSnapshots().stream()
-                        .map(Archive.Snapshot::getTick)
+                        .map(Artifacts.Snapshot::getTick)
                         .toList());
     }
 
     @Test
     void keepsSnapshotsThatThisReleaseMayNotReproduce() {
         finishRun(300, new RunChange.ReportFault(5, "A replay differs"));
-        scenarioVersion = ScenarioHistory.CURRENT_VERSION - 1;
+        scenarioVersion = ScenarioHistory.THIRD_VERSION;
         long storedId = finishRun(300, new RunChange.Retire());
         scenarioVersion = ScenarioHistory.CURRENT_VERSION;
         long forkId = fixture.startRun(fixture.submitRun(Optional.of(new Command.ForkPoint(storedId, 10))));
@@ -479,9 +481,9 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, REPLICAS", "1, NONE"})
-    void discardsReplicasForAHigherPriorityOnlyUnderCurrentRules(int versionAge, Lifecycle.Suspension expected) {
-        scenarioVersion -= versionAge;
+    @CsvSource({"5, REPLICAS", "4, REPLICAS", "3, NONE"})
+    void discardsReplicasForAHigherPriorityOnlyUnderCurrentRules(int version, Lifecycle.Suspension expected) {
+        scenarioVersion = version;
         long runId = submitRun("", Priority.NORMAL, 1, 300);
         scheduleRuns();
         fixture.updateRun(runId, StateFixture.createCommit(0, 3));
@@ -492,9 +494,9 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, REPLICAS", "1, EXECUTORS"})
-    void discardsReplicasForAStalledRunOnlyUnderCurrentRules(int versionAge, Lifecycle.Suspension expected) {
-        scenarioVersion -= versionAge;
+    @CsvSource({"5, REPLICAS", "4, REPLICAS", "3, EXECUTORS"})
+    void discardsReplicasForAStalledRunOnlyUnderCurrentRules(int version, Lifecycle.Suspension expected) {
+        scenarioVersion = version;
         long runId = submitRun(1);
         long stalledId = submitRun("", Priority.NORMAL, 1, 100);
         scheduleRuns();
@@ -510,10 +512,10 @@ class AdmissionTest {
         assertTrue(countPreemptionsWhileSpillFilesFillTheDisk() > 0);
     }
 
-    /** The scheduler treats a run of an earlier release like a sampled jar. */
+    /** The scheduler treats a run from before release 0.3.0 like a sampled jar. */
     @Test
     void preemptsOneOfTwoIrreproducibleRunsWhoseSpillFilesFillTheDisk() {
-        scenarioVersion--;
+        scenarioVersion = ScenarioHistory.THIRD_VERSION;
         assertTrue(countPreemptionsWhileSpillFilesFillTheDisk() > 0, "Neither run was pre-empted");
         assertTrue(fixture.state.runs().stream()
                 .noneMatch(run -> run.lifecycle().suspension() == Lifecycle.Suspension.REPLICAS));
@@ -533,10 +535,9 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, REPLICAS", "1, EXECUTORS"})
-    void preemptsTheLaterOfTwoRunsThatFillTheDiskWithinTheirReservations(
-            int versionAge, Lifecycle.Suspension expected) {
-        scenarioVersion -= versionAge;
+    @CsvSource({"5, REPLICAS", "4, REPLICAS", "3, EXECUTORS"})
+    void preemptsTheLaterOfTwoRunsThatFillTheDiskWithinTheirReservations(int version, Lifecycle.Suspension expected) {
+        scenarioVersion = version;
         submitRun("", Priority.NORMAL, 1, 120);
         submitRun("", Priority.NORMAL, 1, 120);
         stallTwoRunsWithinReservations(390);
@@ -548,7 +549,7 @@ class AdmissionTest {
     @CsvSource({"NORMAL, 2", "HIGH, 1"})
     void prefersAReproducibleRunOfTheSamePriorityToEndADiskDeadlock(Priority firstPriority, long expectedActiveId) {
         submitRun("", firstPriority, 1, 120);
-        scenarioVersion--;
+        scenarioVersion = ScenarioHistory.THIRD_VERSION;
         submitRun("", Priority.NORMAL, 1, 120);
         stallTwoRunsWithinReservations(390);
         assertActiveRuns(expectedActiveId);
@@ -854,7 +855,7 @@ class AdmissionTest {
         scheduleRuns();
         fixture.applyCommand(new Command.SetPaused(pausedId, true));
         runSchedulerFor(30);
-        fixture.updateRun(evacuatedId, new RunChange.SetLayout(List.of("worker"), List.of(), "", 1, true));
+        fixture.updateRun(evacuatedId, new RunChange.SetLayout(List.of("worker"), List.of(), "", 1, true, List.of()));
         runSchedulerFor(15);
         assertActiveRuns(pausedId, runningId, evacuatedId);
         runSchedulerFor(30);
@@ -1012,14 +1013,14 @@ class AdmissionTest {
         scheduleRuns();
         otherDiskBytes += sizeMib * MIB;
         var commit = (RunChange.Commit) StateFixture.createCommit(0, 10);
-        var snapshot = new Archive.Snapshot(commit.frontier(), List.of(new BlobRef("1".repeat(64), sizeMib * MIB)));
+        var snapshot = new Artifacts.Snapshot(commit.frontier(), List.of(new BlobRef("1".repeat(64), sizeMib * MIB)));
         fixture.updateRun(runId, commit, new RunChange.Complete(), new RunChange.AddSnapshot(snapshot), retirement);
         return runId;
     }
 
     private int countSnapshots() {
         return fixture.state.runs().stream()
-                .mapToInt(run -> run.archive().snapshots().size())
+                .mapToInt(run -> run.artifacts().snapshots().size())
                 .sum();
     }
 
@@ -1047,12 +1048,11 @@ class AdmissionTest {
                 new byte[0],
                 10,
                 snapshotTicks,
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[] {stateMib * MIB},
                 new long[] {memoryMib * MIB},
                 Optional.empty(),
                 stateMib * MIB / 20,
-                false,
                 new byte[0]);
     }
 

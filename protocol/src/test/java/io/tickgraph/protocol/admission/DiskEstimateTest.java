@@ -2,6 +2,7 @@ package io.tickgraph.protocol.admission;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
@@ -27,12 +28,11 @@ class DiskEstimateTest {
                 new byte[0],
                 finalTick,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 stateBytes,
                 stateBytes,
                 Optional.empty(),
                 tickLogKib << 10,
-                false,
                 new byte[0]);
         var graph = new GraphRecord("graph", "{}", Collections.nCopies(shardCount, new BlobRef("0".repeat(64), 1)));
         // A worker also needs room to replace one checkpoint.

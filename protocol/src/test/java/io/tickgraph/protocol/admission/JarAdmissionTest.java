@@ -2,6 +2,7 @@ package io.tickgraph.protocol.admission;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -77,7 +78,7 @@ class JarAdmissionTest {
                 new byte[0],
                 10,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[] {MIB},
                 new long[] {2 * MIB},
                 Optional.empty());

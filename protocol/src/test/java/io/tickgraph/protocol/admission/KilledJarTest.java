@@ -3,6 +3,7 @@ package io.tickgraph.protocol.admission;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -91,7 +92,7 @@ class KilledJarTest {
                 new byte[0],
                 10,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[] {MIB},
                 new long[] {memoryMib * MIB},
                 Optional.empty());

@@ -48,6 +48,25 @@ class BlobTransferTest {
         assertArrayEquals(CONTENT, fetchBlob(reader, blob, Duration.ofMillis(600)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void readsFromPreferredSourceWhileItAnswers(int preferredIndex) {
+        var preferred = cluster.workers.get(preferredIndex);
+        var other = cluster.workers.get(1 - preferredIndex);
+        BlobRef blob = preferred.storeBlob(CONTENT);
+        other.storeBlob(CONTENT);
+        cluster.runFor(Duration.ofSeconds(1));
+        var reader = cluster.workers.getLast();
+        reader.node.requireBlobs("run", Set.of(blob), () -> {});
+        reader.node.preferSources(blob, List.of(preferred.identity.address()));
+
+        cluster.runUntil(() -> preferred.sentBytes + other.sentBytes > 200_000, Duration.ofSeconds(1));
+        assertTrue(other.sentBytes < 100_000, "sentBytes=" + other.sentBytes);
+
+        preferred.pauseFor(Duration.ofSeconds(30));
+        assertArrayEquals(CONTENT, fetchBlob(reader, blob, Duration.ofMillis(600)));
+    }
+
     @Test
     void removesCorruptSourceAndNeverStoresItsContent() {
         var source = cluster.workers.getFirst();

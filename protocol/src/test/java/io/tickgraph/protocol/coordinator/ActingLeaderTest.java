@@ -36,6 +36,6 @@ class ActingLeaderTest {
     }
 
     private static CoordinatorHeartbeat createHeartbeat(String name, int workerCount) {
-        return new CoordinatorHeartbeat(new NodeIdentity(name, name, name, 1), LogWitness.NONE, workerCount);
+        return new CoordinatorHeartbeat(new NodeIdentity(name, name, name, 1), LogWitness.NONE, workerCount, 0);
     }
 }

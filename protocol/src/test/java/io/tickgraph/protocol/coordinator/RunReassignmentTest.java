@@ -90,11 +90,11 @@ class RunReassignmentTest {
         runServices
                 .directory()
                 .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(
-                        StateFixture.COORDINATOR, LogWitness.NONE, ownerWorkerCount));
+                        StateFixture.COORDINATOR, LogWitness.NONE, ownerWorkerCount, 0));
         runServices
                 .directory()
-                .handleHeartbeat(
-                        new ClusterMessage.CoordinatorHeartbeat(OTHER_COORDINATOR, LogWitness.NONE, otherWorkerCount));
+                .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(
+                        OTHER_COORDINATOR, LogWitness.NONE, otherWorkerCount, 0));
         scheduler.advanceTimers(fixture.state);
         scheduler.scheduleRuns(fixture.state);
     }

@@ -2,8 +2,11 @@ package io.tickgraph.protocol.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.protocol.LogWitness;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.FakeServices;
+import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunChange;
@@ -13,12 +16,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster of eight machines, and a large graph of one shard, on which a run uses four machines. */
 class RunSchedulerTest {
     private final StateFixture fixture = new StateFixture();
     private final FakeServices services = new FakeServices();
-    private final RunScheduler scheduler = new RunScheduler(services.createRunServices());
+    private final RunServices runServices = services.createRunServices();
+    private final RunScheduler scheduler = new RunScheduler(runServices);
 
     RunSchedulerTest() {
         fixture.applyCommand(new Command.DeleteGraph("graph"));
@@ -54,6 +60,28 @@ class RunSchedulerTest {
         assertEquals(
                 fixture.getRun(1).activity().workerNames(),
                 fixture.getRun(2).activity().workerNames());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, first", "7, 2, first", "8, 2, second", "30, 20, second", "0, 30, first"})
+    void avoidsCoordinatorWithMuchMoreStolenTime(int firstStolenPercent, int secondStolenPercent, String expectedName) {
+        sendCoordinatorHeartbeat("first", firstStolenPercent);
+        sendCoordinatorHeartbeat("second", secondStolenPercent);
+        long runId = fixture.submitRun(Optional.empty());
+
+        scheduleRuns();
+        scheduleRuns();
+
+        assertEquals(
+                Optional.of(expectedName),
+                fixture.getRun(runId).ownership().coordinator().map(NodeIdentity::name));
+    }
+
+    private void sendCoordinatorHeartbeat(String name, int stolenPercent) {
+        runServices
+                .directory()
+                .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(
+                        new NodeIdentity(name, name, name, 1), LogWitness.NONE, 8, stolenPercent));
     }
 
     private void commitTicks(long runId, int lastTick) {

@@ -37,12 +37,14 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     private final NodeDirectory directory = new NodeDirectory(this, StateFixture.COORDINATOR);
 
     public RunServices createRunServices() {
+        var catalog = new BlobCatalog(this, StateFixture.COORDINATOR, directory);
         return new RunServices(
                 this,
                 new CountingEngine(),
                 directory,
-                new BlobCatalog(this, StateFixture.COORDINATOR, directory),
-                this);
+                catalog,
+                this,
+                snapshot -> snapshot.residentShards().stream().anyMatch(catalog::isMissing));
     }
 
     public WorkerPoller createPoller(StateFixture fixture, long runId, FailureDetector detector) {

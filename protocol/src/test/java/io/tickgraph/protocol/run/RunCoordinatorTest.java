@@ -9,7 +9,7 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.run.placement.ReplicaRole;
 import io.tickgraph.protocol.state.Activity;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
@@ -18,7 +18,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.storage.BlobRef;
-import java.util.BitSet;
+import io.tickgraph.storage.ShardSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -94,7 +94,7 @@ class RunCoordinatorTest {
         WORKER_NAMES.forEach(name -> sendStatus(name, 1, 0));
         coordinator.handleReport(TestReports.createStatus(
                 primaryName, ++pollId, 1, List.of(TestReports.createReplica(0, true)), 0, List.of()));
-        var result = new Frontier.Shard(TestReports.getPosition(1), 0, 2, new BitSet());
+        var result = new Frontier.Shard(TestReports.getPosition(1), 0, 2, ShardSet.EMPTY);
         coordinator.handleReport(
                 TestReports.createTickReport(primaryName, TestReports.createShardReport(0, result, 0, new long[] {1})));
         services.dropsTasks = true;
@@ -126,7 +126,7 @@ class RunCoordinatorTest {
 
     @Test
     void commitsNothingWhileItsRecordExceedsLimit() {
-        Archive archive = fixture.getRun(runId).archive();
+        Artifacts artifacts = fixture.getRun(runId).artifacts();
         fixture.state = fixture.state.withRuns(List.of(createLargeRecord(runId)));
         for (int round = 0; round < 8; round++) {
             int tick = round < 4 ? -1 : 0;
@@ -137,7 +137,7 @@ class RunCoordinatorTest {
                 Stall.Resource.COMMIT_LOG,
                 fixture.getRun(runId).lifecycle().stall().orElseThrow().resource());
 
-        fixture.state = fixture.state.withRuns(List.of(copyRun(runId, archive)));
+        fixture.state = fixture.state.withRuns(List.of(copyRun(runId, artifacts)));
         assertEquals(
                 0, IntStream.range(0, 3).map(_ -> awaitCommittedTick()).max().orElseThrow());
     }
@@ -197,14 +197,14 @@ class RunCoordinatorTest {
     }
 
     private RunRecord createLargeRecord(long id) {
-        var part = new Archive.OutputPart(new BlobRef("0".repeat(64), 1), 0, 0, "rows");
+        var part = new Artifacts.OutputPart(new BlobRef("0".repeat(64), 1), 0, 0, "rows");
         return copyRun(
-                id, new Archive(List.of(), Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES / 64), part), -1));
+                id, new Artifacts(List.of(), Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES / 64), part), -1));
     }
 
-    private RunRecord copyRun(long id, Archive archive) {
+    private RunRecord copyRun(long id, Artifacts artifacts) {
         RunRecord run = fixture.getRun(runId);
         return new RunRecord(
-                id, run.submission(), run.lifecycle(), run.ownership(), run.progress(), archive, run.activity());
+                id, run.submission(), run.lifecycle(), run.ownership(), run.progress(), artifacts, run.activity());
     }
 }

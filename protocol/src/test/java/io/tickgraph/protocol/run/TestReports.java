@@ -6,7 +6,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.storage.LogPosition;
-import java.util.BitSet;
+import io.tickgraph.storage.ShardSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,7 +26,7 @@ public final class TestReports {
 
     /** Returns the report of a shard that contributes 1, consumes no signal and stays awake. */
     public static Report.ShardReport createShardReport(int shard, int tick) {
-        return createShardReport(shard, new Frontier.Shard(getPosition(tick), 0, tick + 1, new BitSet()), 0);
+        return createShardReport(shard, new Frontier.Shard(getPosition(tick), 0, tick + 1, ShardSet.EMPTY), 0);
     }
 
     /** Assumes that two shards have each contributed 1 in every earlier tick. */
@@ -67,7 +67,7 @@ public final class TestReports {
     public static Report.ReplicaStatus createReplica(int tick, boolean hasExecutor) {
         Optional<Report.ExecutorStatus> executor =
                 Optional.of(new Report.ExecutorStatus(-1, tick)).filter(_ -> hasExecutor);
-        return new Report.ReplicaStatus(0, getPosition(tick), tick, -1, true, executor, false, -1, 0);
+        return new Report.ReplicaStatus(0, getPosition(tick), tick, -1, true, executor, false, -1, tick, false, 0);
     }
 
     public static Report.Status createStatus(

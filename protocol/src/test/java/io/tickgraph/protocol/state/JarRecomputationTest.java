@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.state.StateFixture.createCommit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
@@ -27,12 +28,11 @@ class JarRecomputationTest {
                 new byte[0],
                 10,
                 List.of(),
-                false,
+                VerificationPolicy.JAR_TWO_PROCESSES,
                 new long[1],
                 new long[1],
                 Optional.empty(),
                 0,
-                true,
                 new byte[0]);
         long targetId = fixture.state.nextRunId();
         fixture.applyCommand(new Command.SubmitRun("target", 0, spec, 3, Optional.empty()));
@@ -82,7 +82,12 @@ class JarRecomputationTest {
 
         assertEquals(
                 expectsReplay,
-                fixture.state.getRecomputations(targetId).getFirst().getSpec().replaysAll());
+                fixture.state
+                        .getRecomputations(targetId)
+                        .getFirst()
+                        .getSpec()
+                        .getPolicy()
+                        .checksDeterminism());
     }
 
     @ParameterizedTest(name = "scenarioVersion={0}, replaysAll={1}, goal={2}")

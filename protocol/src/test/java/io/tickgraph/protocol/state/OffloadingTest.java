@@ -76,9 +76,9 @@ class OffloadingTest {
         long runId = finishRun(8);
         storeTicks(runId, 0, 3);
         long internalId = recomputeTickFive(runId, Integer.MAX_VALUE);
-        assertEquals(List.of(), fixture.getRun(runId).archive().snapshots());
+        assertEquals(List.of(), fixture.getRun(runId).artifacts().snapshots());
         fixture.applyCommand(new Command.CompareTicks(createStoreTicks(internalId, 0, 3), OptionalInt.empty()));
-        assertTrue(fixture.getRun(runId).archive().findSnapshot(5).isPresent());
+        assertTrue(fixture.getRun(runId).artifacts().findSnapshot(5).isPresent());
     }
 
     @ParameterizedTest
@@ -92,7 +92,7 @@ class OffloadingTest {
                     wrongTick <= 3 ? OptionalInt.of(wrongTick) : OptionalInt.empty()));
         }
         assertEquals(wrongTick - 1, fixture.getRun(runId).getLastTrustedTick());
-        assertEquals(List.of(), fixture.getRun(runId).archive().snapshots());
+        assertEquals(List.of(), fixture.getRun(runId).artifacts().snapshots());
     }
 
     @Test

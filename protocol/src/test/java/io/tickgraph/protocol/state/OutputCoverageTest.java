@@ -5,6 +5,7 @@ import static io.tickgraph.protocol.state.StateFixture.createCommit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.protocol.state.OutputCoverage.TickRange;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -25,10 +26,10 @@ class OutputCoverageTest {
         assertEquals(Optional.empty(), findDefect(1));
         long forkId = fixture.submitRun(Optional.of(new Command.ForkPoint(1, 9)));
         RunRecord fork = fixture.getRun(forkId).withHistory(fixture.getRun(1).getHistory());
-        var part = new Archive.OutputPart(BLOBS.getFirst(), 10, 10, "");
+        var part = new Artifacts.OutputPart(BLOBS.getFirst(), 10, 10, "");
         assertEquals(
                 Optional.empty(),
-                OutputCoverage.findDefect(fork.withArchive(fork.archive().replaceOutputs(10, 10, List.of(part)))));
+                OutputCoverage.findDefect(fork.withArtifacts(fork.artifacts().replaceOutputs(10, 10, List.of(part)))));
     }
 
     @Test
@@ -64,7 +65,7 @@ class OutputCoverageTest {
 
     @Test
     void findsUnsealedRowsBeforeASuspectTick() {
-        RunRecord unsealed = fixture.getRun(1).withArchive(Archive.EMPTY);
+        RunRecord unsealed = fixture.getRun(1).withArtifacts(Artifacts.EMPTY);
         assertEquals(Optional.of(new TickRange(0, FINAL_TICK)), OutputCoverage.findUnsealedEnd(unsealed));
         RunRecord suspect = unsealed.withLifecycle(unsealed.lifecycle().withSuspectTick(6));
         assertEquals(Optional.of(new TickRange(0, 5)), OutputCoverage.findUnsealedEnd(suspect));
@@ -76,7 +77,7 @@ class OutputCoverageTest {
         fixture = completeRun(3);
         long shortRunId = requestRepair(0, 3);
         finishRepair(requestRepair(0, 6), 0, 6, 6);
-        upgradeFixture();
+        upgradeFixture(4); // Later versions remove the repair at the upgrade.
         finishRepair(shortRunId, 0, 3, 3);
         assertEquals(List.of("0..6", "7..8"), listParts());
     }
@@ -135,10 +136,10 @@ class OutputCoverageTest {
     void findsGapAfterLastPartOfALiveRun() {
         storeGap(4, 6, 8);
         RunRecord run = fixture.getRun(1);
-        Optional<Frontier> frontier = run.archive().findSnapshot(FINAL_TICK).map(Archive.Snapshot::frontier);
+        Optional<Frontier> frontier = run.artifacts().findSnapshot(FINAL_TICK).map(Artifacts.Snapshot::frontier);
         assertEquals(
                 Optional.of(new TickRange(7, 8)),
-                OutputCoverage.findDefect(run.withArchive(run.archive().removeSnapshot(FINAL_TICK))
+                OutputCoverage.findDefect(run.withArtifacts(run.artifacts().removeSnapshot(FINAL_TICK))
                         .withProgress(run.progress().withFrontier(frontier))));
     }
 
@@ -155,7 +156,8 @@ class OutputCoverageTest {
                 new RunChange.SealOutputs(9, FINAL_TICK, List.of()),
                 new RunChange.Complete(),
                 new RunChange.Retire());
-        Archive.OutputPart part = fixture.getRun(runId).archive().outputParts().getLast();
+        Artifacts.OutputPart part =
+                fixture.getRun(runId).artifacts().outputParts().getLast();
         assertEquals(expectedPart, part.firstTick() + ".." + part.lastTick());
     }
 
@@ -175,14 +177,16 @@ class OutputCoverageTest {
         var cluster = new StateFixture(entryVersion);
         var frontier = new Frontier(FINAL_TICK, new long[0], List.of(), 0, 0, LAST_OUTPUT_TICK);
         cluster.updateRun(
-                cluster.startRun(
-                        cluster.submitRun("{\"format_version\":" + entryVersion + "}", Optional.empty(), false)),
+                cluster.startRun(cluster.submitRun(
+                        "{\"format_version\":" + Math.min(entryVersion, ScenarioHistory.CURRENT_VERSION) + "}",
+                        Optional.empty(),
+                        false)),
                 createCommit(0, FINAL_TICK),
                 new RunChange.SealOutputs(0, 3, BLOBS),
                 new RunChange.SealOutputs(4, 6, BLOBS),
                 new RunChange.SealOutputs(7, LAST_OUTPUT_TICK, BLOBS),
                 new RunChange.Complete(),
-                new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of())),
+                new RunChange.AddSnapshot(new Artifacts.Snapshot(frontier, List.of())),
                 new RunChange.Retire());
         return cluster;
     }
@@ -193,12 +197,12 @@ class OutputCoverageTest {
         long shortRunId = requestRepair(firstTick, shortLastTick);
         finishRepair(requestRepair(firstTick, longLastTick), firstTick, longLastTick, longLastTick);
         finishRepair(shortRunId, firstTick, shortLastTick, shortLastTick);
-        upgradeFixture();
+        upgradeFixture(VersionedCodec.FORMAT_VERSION);
     }
 
-    private void upgradeFixture() {
+    private void upgradeFixture(int entryVersion) {
         ClusterState state = fixture.state;
-        fixture = new StateFixture();
+        fixture = new StateFixture(entryVersion);
         fixture.state = state;
     }
 
@@ -222,7 +226,8 @@ class OutputCoverageTest {
     /** Returns the commit of a repair whose standbys have reproduced the ticks 0..{@code lastTick}. */
     private static RunChange createVerifiedCommit(int lastTick) {
         var commit = (RunChange.Commit) createCommit(0, lastTick);
-        return new RunChange.Commit(commit.ticks(), commit.frontier(), commit.timings(), commit.pace(), lastTick + 1);
+        return new RunChange.Commit(
+                commit.ticks(), commit.frontier(), commit.timings(), commit.pace(), lastTick + 1, false);
     }
 
     private Optional<TickRange> findDefect(long runId) {
@@ -230,7 +235,7 @@ class OutputCoverageTest {
     }
 
     private List<String> listParts() {
-        return fixture.getRun(1).archive().outputParts().stream()
+        return fixture.getRun(1).artifacts().outputParts().stream()
                 .map(part -> part.firstTick() + ".." + part.lastTick())
                 .toList();
     }

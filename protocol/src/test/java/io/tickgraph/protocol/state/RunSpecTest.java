@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class RunSpecTest {
                 new byte[0],
                 9,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[1],
                 new long[1],
                 origin);

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -65,12 +66,11 @@ public final class StateFixture {
                 new byte[0],
                 FINAL_TICK,
                 List.of(),
-                false,
+                replaysAll ? VerificationPolicy.JAR_TWO_PROCESSES : VerificationPolicy.SAMPLED,
                 SPEC.stateBytes(),
                 SPEC.memoryBytes(),
                 Optional.empty(),
                 0,
-                replaysAll,
                 new byte[0]);
         applyCommand(new Command.SubmitRun("request-" + runId, 0, spec, 3, Optional.empty()));
         return runId;
@@ -83,7 +83,15 @@ public final class StateFixture {
         return startRun(runId);
     }
 
-    private static RunSpec createSpec(long sizeBytes) {
+    /** Starts a run whose spec has {@code shardCount} shards, although the graph has one. */
+    public long startRunWithShards(int shardCount) {
+        long runId = state.nextRunId();
+        applyCommand(
+                new Command.SubmitRun("request-" + runId, 0, createSpec(new long[shardCount]), 3, Optional.empty()));
+        return startRun(runId);
+    }
+
+    private static RunSpec createSpec(long... shardSizesBytes) {
         return new RunSpec(
                 "graph",
                 "{}",
@@ -91,9 +99,9 @@ public final class StateFixture {
                 new byte[0],
                 FINAL_TICK,
                 List.of(),
-                false,
-                new long[] {sizeBytes},
-                new long[] {sizeBytes},
+                VerificationPolicy.SAMPLED,
+                shardSizesBytes.clone(),
+                shardSizesBytes.clone(),
                 Optional.empty());
     }
 
@@ -125,7 +133,13 @@ public final class StateFixture {
                 IntStream.rangeClosed(firstTick, lastTick)
                         .mapToObj(tick -> new TickSummary(tick, digestOfTick.applyAsLong(tick), new long[0], 0, 0, 1))
                         .toList(),
-                new Frontier(lastTick, new long[0], List.of(), 0, 0, -1),
+                new Frontier(
+                        lastTick,
+                        new long[0],
+                        Frontier.createInitial(1, new long[0]).shards(),
+                        0,
+                        0,
+                        -1),
                 TickTimings.ZERO);
     }
 
@@ -142,7 +156,14 @@ public final class StateFixture {
     }
 
     static RunChange createSnapshot(int tick) {
-        return new RunChange.AddSnapshot(
-                new Archive.Snapshot(new Frontier(tick, new long[0], List.of(), 0, 0, -1), List.of()));
+        return new RunChange.AddSnapshot(new Artifacts.Snapshot(
+                new Frontier(
+                        tick,
+                        new long[0],
+                        Frontier.createInitial(1, new long[0]).shards(),
+                        0,
+                        0,
+                        -1),
+                List.of()));
     }
 }

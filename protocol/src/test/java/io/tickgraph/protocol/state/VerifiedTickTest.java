@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,14 +63,14 @@ class VerifiedTickTest {
         fixture.updateRun(forkId, createCommit(8, 9, 1));
 
         assertEquals(9, fixture.getRun(forkId).getCommittedTick());
-        assertEquals(isExpectedInParent, VerifiedTicks.isIndisputable(fixture.getRun(runId), tick));
-        assertEquals(isExpectedInFork, VerifiedTicks.isIndisputable(fixture.getRun(forkId), tick));
+        assertEquals(isExpectedInParent, VerifiedTicks.isAgreedByTwoMachines(fixture.getRun(runId), tick));
+        assertEquals(isExpectedInFork, VerifiedTicks.isAgreedByTwoMachines(fixture.getRun(forkId), tick));
     }
 
     private static RunChange createCommit(int firstTick, int lastTick, int verifiedTickCount) {
         var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, lastTick);
         return new RunChange.Commit(
-                commit.ticks(), commit.frontier(), commit.timings(), Optional.empty(), verifiedTickCount);
+                commit.ticks(), commit.frontier(), commit.timings(), Optional.empty(), verifiedTickCount, false);
     }
 
     private static RunSpec createSpec(boolean replaysAll) {
@@ -81,12 +82,11 @@ class VerifiedTickTest {
                 new byte[0],
                 20,
                 List.of(),
-                false,
+                replaysAll ? VerificationPolicy.JAR_TWO_PROCESSES : VerificationPolicy.SAMPLED,
                 sizes,
                 sizes,
                 Optional.empty(),
                 0,
-                replaysAll,
                 new byte[0]);
     }
 }

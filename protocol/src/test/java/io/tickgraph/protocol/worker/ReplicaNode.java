@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Role;
@@ -30,6 +31,7 @@ import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +71,8 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         var members = List.of(new Order.Member(0, Role.PRIMARY), new Order.Member(1, Role.STORAGE));
         var shard = new Order.ShardPlacement(members, 0, LogPosition.INITIAL, false, Optional.empty());
         session.acceptPlacement(new Order.Placement(EPOCH, 1, 1, -1, WORKERS, List.of(shard)));
-        var directory = new RunDirectory(environment, new LocalDisk(root.resolve(name)), resources, () -> 1L << 40, 1);
+        var directory =
+                new RunDirectory(environment, new LocalDisk(root.resolve(name)), resources, () -> 1L << 40, 1, 0);
         var transfers = new TransferScheduler(1L << 30, environment::getNanos);
         store = new ReplicaStore(environment, session, new ReplicaRecovery(run, directory).readDirectory(), this);
         replica = store.getReplica(SHARD);
@@ -87,7 +90,9 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
     boolean appendRecord(LogPosition previous, LogPosition position) {
         var header = new LogRecord.Header(SHARD, run.generation().generation(), previous, position);
         return store.appendRecord(
-                LogRecord.allocateInputs(new long[0], new int[] {10}).finishRecord(run.runKey(), header), header);
+                LogRecord.allocateInputs(new long[0], new int[] {0}, new int[] {10}, new long[0])
+                        .finishRecord(run.runKey(), header),
+                header);
     }
 
     void appendTicks(int firstTick, int lastTick) {
@@ -96,8 +101,23 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         }
     }
 
+    /** Replaces the follower by workers with {@code roles}, and returns their addresses. */
+    List<String> replaceFollowers(Role... roles) {
+        var workers = new ArrayList<>(List.of(WORKERS.getFirst()));
+        var members = new ArrayList<>(List.of(new Order.Member(0, Role.PRIMARY)));
+        for (Role role : roles) {
+            String name = FOLLOWER + workers.size();
+            members.add(new Order.Member(workers.size(), role));
+            workers.add(new NodeIdentity(name, name, name, 1));
+        }
+        var shard = new Order.ShardPlacement(members, 0, LogPosition.INITIAL, false, Optional.empty());
+        session.acceptPlacement(new Order.Placement(EPOCH, 2, 2, -1, workers, List.of(shard)));
+        return workers.stream().skip(1).map(NodeIdentity::address).toList();
+    }
+
     void commitTick(int tick) {
-        session.acceptPoll(new Order.Poll(EPOCH, 1, tick, tick, -1, new BitSet(), false));
+        session.acceptPoll(new Order.Poll(
+                EPOCH, 1, tick, tick, -1, new Order.Verification(new BitSet(), new BitSet(), new int[0], -1), false));
     }
 
     /** Starts installing a checkpoint of three chunks. */
@@ -105,8 +125,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         var state = new byte[1200 << 10];
         new Random(tick).nextBytes(state);
         TemporaryFile file = store.getDirectory().createTemporaryFile();
-        var header = new CheckpointFile.Header(
-                run.runKey(), SHARD, getPosition(tick), 0, BatchSet.createEmpty(1), List.of());
+        var header = new CheckpointFile.Header(run.runKey(), SHARD, getPosition(tick), 0, BatchSet.EMPTY, List.of());
         CheckpointFile.writeCheckpoint(file, header, output -> output.write(state));
         store.installCheckpoint(SHARD, file, getPosition(tick), CheckpointFile.sealFile(file.getFile()));
     }
@@ -125,6 +144,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
 
     @Override
     public void handleAppend(int shard) {
+        sender.handleAppend(shard);
         environment.schedule(0, sender::sendPendingRecords);
     }
 
@@ -148,7 +168,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
                 new byte[0],
                 1000,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 new long[] {1},
                 new long[] {1},
                 Optional.empty());

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Delivers, repeats, reorders and loses single messages between a source and its follower. */
 class ReplicationTest {
@@ -143,6 +146,26 @@ class ReplicationTest {
         target.environment.runFor(0);
         assertLastTick(5);
         assertEquals(List.of("checkpoint-0"), target.listFiles());
+    }
+
+    /** An absent member has the role {@code STORAGE} too, and must not take a turn from the standby's replacement. */
+    @ParameterizedTest
+    @CsvSource({"STORAGE, 2", "STANDBY, 3"})
+    void skipsOneFollowerOfCheckpointUnlessShardHasStandby(Role role, int expectedOfferCount) throws IOException {
+        var cursor = new PeerMessage.Cursor(ReplicaNode.SHARD, LogPosition.INITIAL, -1, true);
+        for (String address : source.replaceFollowers(role, Role.STORAGE, Role.STORAGE)) {
+            source.sender.handleSubscribe(address, new PeerMessage.Subscribe(source.run.generation(), List.of(cursor)));
+        }
+        source.appendTicks(0, 5);
+        source.commitTick(5);
+        source.environment.runFor(100);
+        source.installCheckpoint(3);
+        source.environment.runFor(100);
+        assertEquals(
+                expectedOfferCount,
+                source.environment
+                        .takeMessages(PeerMessage.CheckpointOffer.class)
+                        .size());
     }
 
     /** Leaves the source with a checkpoint at tick 3, and with ticks 4 and 5 on disk only. */

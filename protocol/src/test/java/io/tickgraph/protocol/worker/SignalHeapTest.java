@@ -177,7 +177,7 @@ class SignalHeapTest {
 
         Run(long runId, long diskBytes) throws IOException {
             var directory =
-                    new RunDirectory(environment, new LocalDisk(root, diskBytes), resources, () -> diskBytes, runId);
+                    new RunDirectory(environment, new LocalDisk(root, diskBytes), resources, () -> diskBytes, runId, 0);
             heap = new SignalHeap(environment, budget, runId, directory, this);
         }
 

@@ -127,10 +127,15 @@ public final class ReferenceEngine implements AutoCloseable {
     private TickEffects visitVertices(int rangeIndex, int[] vertices, Consumer<Vertex> step) {
         var rangeEffects = new TickEffects(state.model());
         var cursor = new ReferenceVertex(state, rangeIndex, rangeEffects, startsFork);
+        boolean registersGroups = state.model().registersGroups()
+                && (startsFork || state.globals().getTickValues().tick() == 0);
         for (int vertex : vertices) {
             cursor.selectVertex(vertex);
             try {
                 step.accept(cursor);
+                if (registersGroups) {
+                    rangeEffects.registerGroups(cursor);
+                }
             } catch (Throwable cause) {
                 throw ModelFailureException.wrapFailure(cursor.getTick(), cursor.getId(), cause);
             }

@@ -12,8 +12,10 @@ import io.tickgraph.engine.scenario.OutputSink;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The digest change, counter deltas, aggregate contributions and output rows of one task in one tick. */
 final class TickEffects {
@@ -27,6 +29,7 @@ final class TickEffects {
     private final long[] contributions;
     private final List<Row> rows = new ArrayList<>();
     private final Map<Group, long[]> groupDeltas = new HashMap<>();
+    private final Set<Group> registeredGroups = new HashSet<>();
     private long digestDelta;
 
     TickEffects(ModelDefinition model) {
@@ -51,15 +54,30 @@ final class TickEffects {
             if (!table.counters().contains(counter)) {
                 continue;
             }
-            long[] values = new long[table.groupBy().size()];
-            for (int index = 0; index < values.length; index++) {
-                values[index] = table.groupFunctions().isEmpty()
-                        ? vertex.getLong(table.groupBy().get(index))
-                        : table.groupFunctions().get(index).applyAsLong(vertex);
-            }
-            var group = new Group(table.index(), LongBuffer.wrap(values));
+            Group group = findGroup(vertex, table);
             groupDeltas.computeIfAbsent(group, _ -> new long[counterDeltas.length])[counter.index()] += delta;
         }
+    }
+
+    /** See {@link ModelDefinition#registersGroups}. */
+    void registerGroups(VertexState vertex) {
+        for (CounterTable table : counterTables) {
+            try {
+                registeredGroups.add(findGroup(vertex, table));
+            } catch (RuntimeException _) {
+                // A group function need be defined only for the vertices that add to a counter.
+            }
+        }
+    }
+
+    private static Group findGroup(VertexState vertex, CounterTable table) {
+        long[] values = new long[table.groupBy().size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = table.groupFunctions().isEmpty()
+                    ? vertex.getLong(table.groupBy().get(index))
+                    : table.groupFunctions().get(index).applyAsLong(vertex);
+        }
+        return new Group(table.index(), LongBuffer.wrap(values));
     }
 
     void addContribution(Aggregate aggregate, long value) {
@@ -93,6 +111,8 @@ final class TickEffects {
 
     void writeOutput(int tick, OutputSink sink) {
         rows.forEach(row -> sink.acceptRow(tick, row.table(), row.vertexId(), row.values()));
+        registeredGroups.forEach(group -> sink.acceptGroup(
+                tick, counterTables.get(group.tableIndex()), group.values().array()));
         groupDeltas.forEach((group, deltas) -> {
             CounterTable table = counterTables.get(group.tableIndex());
             long[] tableDeltas = table.counters().stream()

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.FileLocks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -63,7 +64,7 @@ public final class LockFile implements AutoCloseable {
         Optional<LockFile> lock = Optional.empty();
         FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            if (channel.tryLock() != null) {
+            if (FileLocks.tryLock(channel, path)) {
                 FileChannel identityProbe = FileChannel.open(path, StandardOpenOption.WRITE);
                 try {
                     var _ = identityProbe.tryLock();

@@ -55,11 +55,22 @@ final class TickRows implements OutputSink, AutoCloseable {
 
     @Override
     public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
-        switchTable(table.name(), groupValues.length + deltas.length, IdDictionary.EMPTY, null);
+        appendGroupRow(table, groupValues, deltas, false);
+    }
+
+    @Override
+    public void acceptGroup(int tick, CounterTable table, long[] groupValues) {
+        appendGroupRow(table, groupValues, new long[table.counters().size()], true);
+    }
+
+    /** The row's last value is 1 for a registration, and otherwise 0. */
+    private void appendGroupRow(CounterTable table, long[] groupValues, long[] deltas, boolean isRegistration) {
+        switchTable(table.name(), groupValues.length + deltas.length + 1, IdDictionary.EMPTY, null);
         if (currentSpool != null) {
             RowList rows = reserveRow(currentSpool);
             rows.appendValues(groupValues, 0, groupValues.length);
             rows.appendValues(deltas, 0, deltas.length);
+            rows.appendValues(new long[] {isRegistration ? 1 : 0}, 0, 1);
         }
     }
 

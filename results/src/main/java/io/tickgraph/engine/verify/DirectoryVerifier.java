@@ -9,6 +9,7 @@ import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.ResultLayout;
+import io.tickgraph.engine.results.ResultRows;
 import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.engine.results.RunFile;
 import io.tickgraph.graph.Graph;
@@ -193,7 +194,7 @@ public final class DirectoryVerifier {
         }
         Optional<String> difference = TableComparison.findDifference(expectedFile, actualFile);
         // Releases encode the same Parquet values differently.
-        if (difference.isPresent() || !TableComparison.isParquet(actualFile) || manifest.isFromThisRelease()) {
+        if (difference.isPresent() || !ResultRows.isParquet(actualFile) || manifest.isFromThisRelease()) {
             addDifference(actualFile + " " + difference.orElse("has the expected values, but other bytes"));
         }
     }

@@ -1,14 +1,11 @@
 package io.tickgraph.engine.verify;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.results.ResultRows;
 import io.tickgraph.engine.results.TableColumn;
-import io.tickgraph.graph.table.ParquetTable;
 import io.tickgraph.graph.table.Row;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -23,33 +20,15 @@ final class TableComparison {
 
     /** Returns a description to follow the file's name, or an empty result if the column names and values are equal. */
     static Optional<String> findDifference(Path expectedFile, Path actualFile) throws IOException {
-        try (Stream<List<String>> expectedStream = openRows(expectedFile)) {
+        try (Stream<List<String>> expectedStream = ResultRows.openRows(expectedFile)) {
             Iterator<List<String>> expectedRows = expectedStream.iterator();
             List<String> header = expectedRows.next();
-            try (Stream<List<String>> actualStream = openRows(actualFile)) {
+            try (Stream<List<String>> actualStream = ResultRows.openRows(actualFile)) {
                 return compareRows(header, expectedRows, actualStream.iterator());
             } catch (CsvParseException | InvalidInputException exception) {
                 return Optional.of("is damaged: " + exception.getMessage());
             }
         }
-    }
-
-    static boolean isParquet(Path file) {
-        return file.toString().endsWith(".parquet");
-    }
-
-    /** Returns the header and then the rows. A missing value is null in Parquet. */
-    private static Stream<List<String>> openRows(Path file) throws IOException {
-        if (isParquet(file)) {
-            return new ParquetTable(file, StandardCharsets.UTF_8).streamExactRows();
-        }
-        return CsvReader.builder()
-                .skipEmptyLines(false)
-                .allowExtraFields(true)
-                .allowMissingFields(true)
-                .ofCsvRecord(file)
-                .stream()
-                .map(CsvRecord::getFields);
     }
 
     private static Optional<String> compareRows(

@@ -45,7 +45,12 @@ class ShardedResultFilesTest {
             transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.02 }]
             transitions = [{ from = "I", to = "S", dwell = { distribution = "geometric", mean = 3 } }]
             seeds = [{ tick = 3, state = "I", count = 10 }]
-            outputs = { transitions = true, counts = [{ name = "counts", by = ["region", "age"] }] }
+            [model.outputs]
+            transitions = true
+            counts = [
+              { name = "counts", by = ["region", "age"] },
+              { name = "events", by = ["region", { attribute = "age", breaks = [18, 140] }], counters = "new_I" },
+            ]
             """);
 
     private final List<byte[]> parts = new ArrayList<>();
@@ -118,7 +123,13 @@ class ShardedResultFilesTest {
         assertTrue(Files.readAllLines(actual.resolve("transitions.csv")).size() > 10_000);
         assertTrue(Files.readAllLines(actual.resolve("rt.csv")).get(1).startsWith("3,10,"));
         for (String name : List.of(
-                "state-40.csv", "transitions.csv", "transitions.parquet", "counts.csv", "counts.parquet", "rt.csv")) {
+                "state-40.csv",
+                "transitions.csv",
+                "transitions.parquet",
+                "counts.csv",
+                "counts.parquet",
+                "events.csv",
+                "rt.csv")) {
             assertEquals(-1, Files.mismatch(expected.resolve(name), actual.resolve(name)), name);
         }
     }

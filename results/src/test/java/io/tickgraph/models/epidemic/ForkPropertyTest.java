@@ -45,6 +45,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forks with random overrides of every key, and compares the result files. {@code -Drounds=N} tries more of them. */
 class ForkPropertyTest {
@@ -87,6 +89,7 @@ class ForkPropertyTest {
     /** Each line is one change. Its overrides are relative to {@code [model]}, and separated by semicolons. */
     private static final List<String> CHANGES = """
             name='epidemic'
+            transmission_method='event'
             states.6='X'
             epihiper.initialState='E'
             start_date=2020-03-02
@@ -260,8 +263,10 @@ class ForkPropertyTest {
         }
     }
 
-    @Test
-    void sharesRowsWithParentAndDependsOnlyOnItsResults() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"per_tick", "event"})
+    void sharesRowsWithParentAndDependsOnlyOnItsResults(String method) throws IOException {
+        Scenario base = applyChange(Scenario.parseToml(SCENARIO), "transmission_method='" + method + "'");
         var random = new SplittableRandom(1);
         int caseCount = Integer.getInteger("rounds", 1) * CHANGES.size();
         int acceptedCount = 0;
@@ -273,7 +278,7 @@ class ForkPropertyTest {
             String neutralChange = selectChange(random, NEUTRAL_CHANGES);
             String description =
                     "parent: " + parentChange + "\nfork: " + forkChange + "\nother parent: " + neutralChange;
-            Scenario parent = applyChange(Scenario.parseToml(SCENARIO), parentChange);
+            Scenario parent = applyChange(base, parentChange);
             Scenario fork = applyChange(parent, forkChange);
             if (!acceptsFork(parent, fork)) {
                 continue;

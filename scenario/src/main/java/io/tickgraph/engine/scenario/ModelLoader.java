@@ -10,6 +10,7 @@ import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.jar.ModelClassLoader;
 import io.tickgraph.engine.jar.runtime.IdentityHashes;
@@ -55,6 +56,10 @@ public final class ModelLoader {
      */
     public static ModelDefinition loadModel(Scenario scenario, GraphSchema graph, byte[] modelJar) {
         TrackedParameter parameters = scenario.createModelParameters();
+        TickCalendar calendar = scenario.findCalendar();
+        if (calendar != null && parameters.getHistory().version() > ScenarioHistory.FOURTH_VERSION) {
+            parameters.refuseDateNumbers(new DateNumbers(calendar, scenario.getFinalTick()));
+        }
         ModelDefinition definition = configureModel(parameters, graph, scenario.getSeed(), modelJar, true);
         parameters.checkAllKeysRead(scenario::allowsUnreadKey);
         return definition;
@@ -77,7 +82,7 @@ public final class ModelLoader {
      * Returns whether release 0.1.0 stored {@code scenario} with a jar. That release executed jars without rewriting
      * them, under the time zone and locale of each machine, so a later release may compute other results.
      */
-    public static boolean hasUnrewrittenJar(Scenario scenario) {
+    private static boolean hasUnrewrittenJar(Scenario scenario) {
         return scenario.createModelParameters().getHistory().version() == ScenarioHistory.FIRST_VERSION
                 && scenario.getModelJarSha256().isPresent();
     }

@@ -3,6 +3,7 @@ package io.tickgraph.engine.scenario;
 import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.graph.table.DataTables;
 import io.tickgraph.graph.table.Numbers;
@@ -51,7 +52,7 @@ final class SampleFile {
                     text,
                     names -> names.stream().anyMatch(KEY_PATH.asMatchPredicate()),
                     "key paths such as model.seeds.0.count",
-                    false);
+                    ScenarioHistory.CURRENT_VERSION);
         } catch (InvalidInputException exception) {
             throw new InvalidInputException(file + ": " + exception.getMessage(), exception);
         }

@@ -137,14 +137,15 @@ public final class Scenario {
     public String formatInputs() {
         // "sampled" was the default for a jar too, and a repeated command must still find the run that it started.
         return formatJson(
-                new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()), verifiesAll() ? verifyMode : "sampled");
+                new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()),
+                getVerificationPolicy().requiresTwoMachines() ? verifyMode : "sampled");
     }
 
     /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
     public Scenario asNewRun() {
         // Earlier format versions stored their default, "sampled", which therefore is not a choice of the user.
-        boolean hasOldDefault =
-                history.version() < (hasModelJar() ? FIRST_REPLAY_VERSION : FIRST_STANDBY_VERSION) && !verifiesAll();
+        boolean hasOldDefault = history.version() < (hasModelJar() ? FIRST_REPLAY_VERSION : FIRST_STANDBY_VERSION)
+                && !getVerificationPolicy().requiresTwoMachines();
         // An override may replace a built-in model with a jar or the reverse, and each has its own default.
         boolean hasDefault = hasOldDefault || verifyMode.equals(getDefaultVerifyMode(hasModelJar()));
         return new Scenario(
@@ -201,19 +202,20 @@ public final class Scenario {
         return tickCount;
     }
 
-    /** Returns whether every shard executes on two machines before each commit. */
+    public VerificationPolicy getVerificationPolicy() {
+        return VerificationPolicy.parseMode(verifyMode, hasModelJar());
+    }
+
     public boolean verifiesAll() {
-        return verifyMode.equals("all");
+        return getVerificationPolicy().requiresTwoMachines();
     }
 
-    /** Returns whether a shard executes on two machines before each commit if a standby fits into spare memory. */
     public boolean prefersStandbys() {
-        return verifyMode.equals("standby");
+        return getVerificationPolicy().allowsDeferral();
     }
 
-    /** Returns whether a second JVM must reproduce every tick of the model jar, and a single difference fails the run. */
     public boolean replaysAll() {
-        return hasModelJar() && !verifyMode.equals("sampled");
+        return getVerificationPolicy().checksDeterminism();
     }
 
     /** Returns the distinct snapshot ticks up to the last tick, ascending. */

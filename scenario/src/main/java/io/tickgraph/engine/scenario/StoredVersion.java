@@ -12,13 +12,18 @@ public final class StoredVersion {
 
     private StoredVersion() {}
 
-    /** Returns whether {@code scenarioJson}, a result of {@link Scenario#toJson}, has the rules of this release. */
-    public static boolean isCurrent(String scenarioJson) {
-        return readVersion(scenarioJson) == ScenarioHistory.CURRENT_VERSION;
-    }
-
+    /** Returns whether release 0.3.0 or a later one stored {@code scenarioJson}, a result of {@link Scenario#toJson}. */
     public static boolean isAfterThirdVersion(String scenarioJson) {
         return readVersion(scenarioJson) > ScenarioHistory.THIRD_VERSION;
+    }
+
+    public static boolean isFirstVersion(String scenarioJson) {
+        return readVersion(scenarioJson) == ScenarioHistory.FIRST_VERSION;
+    }
+
+    /** Returns a short text for which the other methods give the same results as for {@code scenarioJson}. */
+    public static String extractVersion(String scenarioJson) {
+        return "{\"format_version\":" + readVersion(scenarioJson) + "}";
     }
 
     private static long readVersion(String scenarioJson) {

@@ -32,6 +32,9 @@ final class TrackedParameter implements Parameter {
 
     private ScenarioHistory history = ScenarioHistory.NEW_RUN;
 
+    /** Set only in the {@code [model]} table of a scenario that has a calendar. */
+    private @Nullable DateNumbers dateNumbers;
+
     TrackedParameter(Node root) {
         this(null, "", root);
     }
@@ -46,6 +49,11 @@ final class TrackedParameter implements Parameter {
         TrackedParameter model = new TrackedParameter(root).get("model");
         model.history = history;
         return model;
+    }
+
+    /** Enables {@link #checkTickNumber} for the nodes below this one. */
+    void refuseDateNumbers(DateNumbers numbers) {
+        dateNumbers = numbers;
     }
 
     static String appendKey(String path, String key) {
@@ -142,10 +150,26 @@ final class TrackedParameter implements Parameter {
                     names -> names.stream()
                             .anyMatch(name -> knownColumnNames.stream().anyMatch(name::equalsIgnoreCase)),
                     "a column named '" + String.join("' or '", knownColumnNames) + "'",
-                    findScenarioVersion() <= ScenarioHistory.THIRD_VERSION);
+                    findScenarioVersion());
         } catch (InvalidInputException exception) {
             throw createError(String.valueOf(exception.getMessage()));
         }
+    }
+
+    @Override
+    public void checkTickNumber(long tick) {
+        DateNumbers numbers = findDateNumbers();
+        if (numbers != null) {
+            numbers.findDate(tick).ifPresent(date -> {
+                throw createError("tick " + tick + " is after the run's last tick, " + numbers.finalTick()
+                        + ", and could be the date " + date + ". Write " + date + " for that date, or "
+                        + numbers.calendar().getDate((int) tick) + " for the day of that tick.");
+            });
+        }
+    }
+
+    private @Nullable DateNumbers findDateNumbers() {
+        return dateNumbers != null || parent == null ? dateNumbers : parent.findDateNumbers();
     }
 
     /** Only the {@code [model]} table has the history, and the other nodes that of a new run. */

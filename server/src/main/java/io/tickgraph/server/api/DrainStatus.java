@@ -1,5 +1,6 @@
 package io.tickgraph.server.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 
 /**
@@ -15,4 +16,10 @@ public record DrainStatus(
         int replicaCount,
         boolean blobsReplicated,
         List<String> unreachableWorkers,
-        int unreadableBlobCount) {}
+        int unreadableBlobCount) {
+    /** Returns whether the worker can be stopped without any recovery. */
+    @JsonIgnore
+    public boolean isEmpty() {
+        return shardCount == 0 && replicaCount == 0 && blobsReplicated;
+    }
+}

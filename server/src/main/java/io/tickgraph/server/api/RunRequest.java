@@ -1,5 +1,6 @@
 package io.tickgraph.server.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunLabels;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param vertexIdsChecked whether the client has found the scenario's vertex ids in its own copy of the graph
  * @param scenarioName for display; a fork without one takes its parent's
  * @param appliedOverrides for display: {@code KEY=VALUE} arguments that the scenario already contains
+ * @param archive for the new run
  */
 public record RunRequest(
         @Nullable String requestId,
@@ -37,7 +39,8 @@ public record RunRequest(
         @Nullable String owner,
         @Nullable String priority,
         @Nullable String scenarioName,
-        @Nullable List<String> appliedOverrides) {
+        @Nullable List<String> appliedOverrides,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveRequest archive) {
     public RunLabels parseLabels(String defaultScenarioName) {
         var source = new ScenarioSource(
                 Objects.requireNonNullElse(scenarioName, defaultScenarioName),

@@ -37,11 +37,7 @@ public final class RunSpecs {
     public static RunSpec createSpec(Engine engine, GraphRecord graph, Scenario scenario, byte[] modelJar) {
         ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
         var schedule = new RunSpec.Schedule(
-                scenario.getFinalTick(),
-                scenario.getSnapshotTicks(),
-                scenario.verifiesAll(),
-                scenario.replaysAll(),
-                scenario.prefersStandbys());
+                scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.getVerificationPolicy());
         GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)
@@ -55,7 +51,7 @@ public final class RunSpecs {
         int shardCount = manifest.shardCount();
         ModelDefinition.Traffic traffic = model.expectedTraffic();
         double activeTickBytes = estimatePayloadCount(model.signalTypes(), manifest) * traffic.bytesPerEdge()
-                + (double) (shardCount * computeEmptyRecordBytes(plan, shardCount));
+                + (double) (shardCount * computeEmptyRecordBytes(plan));
         return (long) Math.ceil(activeTickBytes * Math.min(1, traffic.tickCount() / (1.0 + finalTick)));
     }
 
@@ -77,9 +73,12 @@ public final class RunSpecs {
         return -pairCount * StrictMath.expm1(-Math.max(0, signalCount - hubSignalCount) / pairCount);
     }
 
-    static long computeEmptyRecordBytes(GlobalPlan plan, int shardCount) {
+    static long computeEmptyRecordBytes(GlobalPlan plan) {
         long[] globals = plan.selectShardGlobals(plan.createInitialGlobals());
-        return LogRecord.allocateInputs(globals, new int[shardCount]).getInbox().data().length;
+        return LogRecord.allocateInputs(globals, new int[0], new int[0], new long[0])
+                .getInbox()
+                .data()
+                .length;
     }
 
     public static Optional<BlobRef> findJarBlob(Scenario scenario, byte[] modelJar) {

@@ -1,7 +1,9 @@
 package io.tickgraph.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tickgraph.protocol.state.RunState;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The state of a run.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param parentRunId the run that was forked, which may have been deleted; -1 if there is none or it is unknown
  * @param queuePosition counted from 1; -1 unless the run is queued
  * @param scenarioName as in {@link io.tickgraph.protocol.state.ScenarioSource}, like {@code overrides}
+ * @param restoredFrom the URL of the archive from which the run was restored; otherwise empty
  */
 public record RunStatus(
         long runId,
@@ -38,7 +41,15 @@ public record RunStatus(
         String priority,
         int queuePosition,
         String scenarioName,
-        List<String> overrides) {
+        List<String> overrides,
+        List<ArchiveStatus> archives,
+        String restoredFrom) {
+    public RunStatus {
+        // A coordinator of release 0.3.0 or an earlier one does not send them.
+        archives = Objects.requireNonNullElse(archives, List.of());
+        restoredFrom = Objects.requireNonNullElse(restoredFrom, "");
+    }
+
     /** Returns the error message for a client that knows an earlier run by {@code runId}. */
     public static String describeReusedId(long runId) {
         return "The id " + runId + " now belongs to another run, because the cluster was restored from a copy or"
@@ -67,7 +78,21 @@ public record RunStatus(
                 priority,
                 queuePosition,
                 scenarioName,
-                overrides);
+                overrides,
+                archives,
+                restoredFrom);
+    }
+
+    /** Returns the number of committed ticks after {@code verifiedTick}. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public int getUnverifiedTickCount() {
+        return committedTick - verifiedTick;
+    }
+
+    /** Returns the last tick in any of the run's archives, or -1. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public int getArchivedTick() {
+        return archives.stream().mapToInt(ArchiveStatus::archivedTick).max().orElse(-1);
     }
 
     public boolean hasSuspectTicks() {

@@ -10,12 +10,14 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Consecutive free loopback ports outside the ephemeral range, reserved until {@link #close}.
  *
  * <p>The port space is divided into aligned blocks. A reservation listens at the first port of its block,
  * which excludes concurrent launchers of any user until the launched processes have bound the other ports.
+ * A listener at the {@link #computeLastPort last port} keeps new reservations from a block, but not its owner's.
  */
 public final class PortBlock implements AutoCloseable {
     /** The number of usable ports in a block. */
@@ -41,7 +43,9 @@ public final class PortBlock implements AutoCloseable {
         }
         Collections.shuffle(firstPorts, new SecureRandom());
         for (int firstPort : firstPorts) {
-            Optional<PortBlock> block = tryReserve(firstPort);
+            // The last port comes first, because a probe of the others could fail a concurrent restart of their owner.
+            Optional<PortBlock> block =
+                    isPortFree(computeLastPort(firstPort)) ? tryReserve(firstPort, MAX_PORT_COUNT) : Optional.empty();
             if (block.isPresent()) {
                 return block.get();
             }
@@ -50,22 +54,23 @@ public final class PortBlock implements AutoCloseable {
                 "No " + BLOCK_SIZE + " consecutive loopback ports are free in " + MIN_PORT + ".." + endPort);
     }
 
-    /** Reserves the block with the given {@link #getFirstPort first port} if all of its ports are free. */
-    public static Optional<PortBlock> tryReserve(int firstPort) {
+    /** Reserves the block with the given {@link #getFirstPort first port} if its first {@code portCount} ports are free. */
+    public static Optional<PortBlock> tryReserve(int firstPort, int portCount) {
+        PortBlock block;
         try {
-            var block = new PortBlock(bindPort(firstPort - 1));
-            try {
-                for (int port = firstPort; port < firstPort + MAX_PORT_COUNT; port++) {
-                    bindPort(port).close();
-                }
-                return Optional.of(block);
-            } catch (IOException exception) {
-                block.close();
-                throw exception;
-            }
+            block = new PortBlock(bindPort(firstPort - 1));
         } catch (IOException portInUse) {
             return Optional.empty();
         }
+        if (IntStream.range(firstPort, firstPort + portCount).allMatch(PortBlock::isPortFree)) {
+            return Optional.of(block);
+        }
+        block.close();
+        return Optional.empty();
+    }
+
+    public static int computeLastPort(int firstPort) {
+        return firstPort + MAX_PORT_COUNT - 1;
     }
 
     public int getFirstPort() {
@@ -78,6 +83,14 @@ public final class PortBlock implements AutoCloseable {
             reservationSocket.close();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static boolean isPortFree(int port) {
+        try (var _ = bindPort(port)) {
+            return true;
+        } catch (IOException portInUse) {
+            return false;
         }
     }
 

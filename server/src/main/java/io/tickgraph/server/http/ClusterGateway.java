@@ -93,6 +93,17 @@ final class ClusterGateway {
                 this::proposeCommand);
     }
 
+    /** Like {@link #proposeFenced}, for a command of any size. */
+    ClusterState proposeLargeFenced(
+            OptionalLong clientSequence,
+            FenceKey key,
+            Predicate<ClusterState> isApplied,
+            Function<ClusterState, Command> createCommand) {
+        ClusterState state = readState();
+        checkDiskSpace(state);
+        return proposeFenced(state, clientSequence, key, isApplied, createCommand, this::proposeInParts);
+    }
+
     /** Refuses a new run or graph while the disk may lack room for a snapshot of {@code state} and for deletions. */
     void checkDiskSpace(ClusterState state) {
         long requiredBytes = MIN_FREE_DISK_BYTES + state.estimateSizeBytes();

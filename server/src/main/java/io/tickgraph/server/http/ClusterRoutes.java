@@ -113,7 +113,8 @@ final class ClusterRoutes {
             return;
         }
         for (RunRecord run : state.runs()) {
-            if (run.getSpec().verifiesAll() && !run.lifecycle().phase().isTerminal()) {
+            if (run.getSpec().getPolicy().requiresTwoMachines()
+                    && !run.lifecycle().phase().isTerminal()) {
                 throw new ConflictResponse("Run " + run.id()
                         + " has verify = \"all\" and needs two machines, but only one would remain without " + name
                         + ". Start a worker on another machine, or wait for the run or cancel it");

@@ -92,7 +92,7 @@ final class GraphRoutes {
         context.json(describeGraph(result, manifest));
     }
 
-    private static void checkCapacity(ClusterState state, GraphRecord graph) {
+    static void checkCapacity(ClusterState state, GraphRecord graph) {
         long sizeBytes = state.estimateSizeBytes() + graph.estimateRecordBytes();
         if (sizeBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
             throw new ConflictResponse("With this graph's manifest, the commit log would hold " + (sizeBytes >> 20)

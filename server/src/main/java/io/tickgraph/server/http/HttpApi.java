@@ -15,6 +15,9 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.server.api.ApiError;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.archive.ArchiveScheduler;
+import io.tickgraph.server.archive.Restoration;
+import io.tickgraph.server.archive.TransferChannel;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
 import java.io.IOException;
@@ -40,6 +43,7 @@ public final class HttpApi implements AutoCloseable {
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final Javalin server;
+    private final ArchiveScheduler archiveScheduler;
 
     /** The listener's settings. A {@code port} of 0 selects a free one. */
     public record Options(String bindHost, int port, boolean usesTls, ClusterCredentials credentials) {
@@ -51,20 +55,25 @@ public final class HttpApi implements AutoCloseable {
         }
     }
 
-    private HttpApi(Javalin server) {
+    private HttpApi(Javalin server, ArchiveScheduler archiveScheduler) {
+        this.archiveScheduler = archiveScheduler;
         this.server = server;
     }
 
-    /** Starts serving. {@code eventLoop} runs tasks on the thread that owns {@code service}. */
+    /** Starts serving, and updating archives. {@code eventLoop} runs tasks on the thread that owns {@code service}. */
     public static HttpApi start(
             Options options,
             Executor eventLoop,
             ClusterService service,
             Engine engine,
-            Map<String, String> coordinatorUrls) {
+            Map<String, String> coordinatorUrls,
+            TransferChannel transfers) {
         var cluster = new ClusterGateway(eventLoop, service);
         var blobs = new ClusterBlobs(eventLoop, service, cluster);
         var runs = new RunRepository(cluster, blobs);
+        var scenarios = new ScenarioLoader(blobs);
+        var archiveCluster = new ArchiveGateway(cluster, blobs, scenarios);
+        var archives = new ArchiveRoutes(cluster, runs);
         Javalin server = Javalin.start(config -> {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
@@ -75,13 +84,18 @@ public final class HttpApi implements AutoCloseable {
             new SubmissionPrecondition(cluster, runs).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
             new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
-            new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
-            new RunRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
+            new SubmissionRoutes(cluster, runs, scenarios, blobs, engine, archives).registerRoutes(config.routes);
+            new RunRoutes(cluster, runs, scenarios, blobs, engine).registerRoutes(config.routes);
             new ControlRoutes(cluster, runs).registerRoutes(config.routes);
-            new ArchiveRoutes(cluster, runs, blobs).registerRoutes(config.routes);
+            new ArtifactRoutes(cluster, runs, blobs).registerRoutes(config.routes);
+            archives.registerRoutes(config.routes);
+            new RestoreRoutes(cluster, runs, archives, () -> new Restoration(archiveCluster, transfers))
+                    .registerRoutes(config.routes);
         });
         sendFirstRequest(server.jettyServer().server());
-        return new HttpApi(server);
+        var archiveScheduler = new ArchiveScheduler(archiveCluster, transfers);
+        archiveScheduler.start();
+        return new HttpApi(server, archiveScheduler);
     }
 
     public int getPort() {
@@ -90,6 +104,7 @@ public final class HttpApi implements AutoCloseable {
 
     @Override
     public void close() {
+        archiveScheduler.close();
         server.stop();
     }
 

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.TickTimings;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The response to one Prometheus scrape. It is derived from the current state, so deleted runs leave no series. */
 final class MetricsReport {
@@ -71,9 +73,15 @@ final class MetricsReport {
     }
 
     void addRunCounts(List<RunStatus> allRuns) {
-        new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()))
-                .addGauge("runs", "Runs in each state", state -> (double)
-                        allRuns.stream().filter(run -> run.state() == state).count());
+        var states = new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()));
+        states.addGauge("runs", "Runs in each state", state ->
+                (double) allRuns.stream().filter(run -> run.state() == state).count());
+        states.addGauge(
+                "unverified_runs",
+                "Runs with committed ticks after the verified tick",
+                state -> (double) allRuns.stream()
+                        .filter(run -> run.state() == state && run.getUnverifiedTickCount() > 0)
+                        .count());
     }
 
     void addSuspectTicks(List<RunStatus> runs) {
@@ -111,6 +119,14 @@ final class MetricsReport {
                 run -> createRunLabels(run.id()));
         runs.addGauge("run_committed_tick", "Last committed tick", RunRecord::getCommittedTick);
         runs.addGauge(
+                "run_verified_tick",
+                "Last tick through which every tick was executed twice",
+                RunRecord::getVerifiedTick);
+        runs.addGauge(
+                "run_unverified_ticks",
+                "Committed ticks after the verified tick",
+                run -> run.getCommittedTick() - run.getVerifiedTick());
+        runs.addGauge(
                 "run_final_tick",
                 "Last tick of the scenario",
                 run -> run.getSpec().finalTick());
@@ -122,6 +138,34 @@ final class MetricsReport {
                 "run_" + phase + "_seconds",
                 "Time in the " + phase + " phase, summed over ticks",
                 run -> nanos.applyAsDouble(run.activity().timings()) / 1e9));
+        addArchiveMetrics(cluster);
+    }
+
+    /** Of a run with several archives, reports the most recent. The age of one that has never been written is that of its run. */
+    private void addArchiveMetrics(ClusterState cluster) {
+        var runs = new Series<>(
+                cluster.runs().stream().filter(RunArchives::hasActiveTarget).toList(),
+                run -> createRunLabels(run.id()));
+        runs.addGauge(
+                "run_archived_tick",
+                "Last tick in an archive",
+                run -> streamExtents(run)
+                        .mapToInt(RunArchives.Extent::tick)
+                        .max()
+                        .orElse(-1));
+        runs.addGauge(
+                "run_archive_age_seconds",
+                "Time since the state that an archive holds",
+                run -> (System.currentTimeMillis()
+                                - streamExtents(run)
+                                        .mapToLong(RunArchives.Extent::epochMillis)
+                                        .max()
+                                        .orElse(run.submission().epochMillis()))
+                        / 1e3);
+    }
+
+    private static Stream<RunArchives.Extent> streamExtents(RunRecord run) {
+        return run.archives().targets().stream().flatMap(target -> target.extent().stream());
     }
 
     private static Labels createRunLabels(long runId) {

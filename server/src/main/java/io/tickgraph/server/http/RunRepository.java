@@ -39,7 +39,7 @@ final class RunRepository {
     private final ClusterGateway cluster;
     private final ClusterBlobs blobs;
 
-    /** These bound the heap of concurrent requests, since a record may have 64 MiB. */
+    /** These bound the heap of concurrent requests, since a record of an earlier release may have 64 MiB. */
     private final Object decodingMonitor = new Object();
 
     private final Object restorationMonitor = new Object();

@@ -16,7 +16,9 @@ import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.CommittedTick;
+import io.tickgraph.server.api.RunInputs;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -24,11 +26,13 @@ import java.util.function.Function;
 final class RunRoutes {
     private final ClusterGateway cluster;
     private final RunRepository runs;
+    private final ScenarioLoader scenarios;
     private final ClusterBlobs blobs;
     private final FailureTranslator failures;
     private final Engine engine;
 
-    RunRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
+    RunRoutes(ClusterGateway cluster, RunRepository runs, ScenarioLoader scenarios, ClusterBlobs blobs, Engine engine) {
+        this.scenarios = scenarios;
         this.blobs = blobs;
         failures = new FailureTranslator(blobs);
         this.cluster = cluster;
@@ -39,12 +43,14 @@ final class RunRoutes {
     void registerRoutes(RoutesConfig routes) {
         routes.get("/api/v1/runs", this::listRuns);
         routes.get(Requests.RUN_PATH, this::getRun);
-        registerView(routes, "/inputs", RunViews::describeInputs);
-        registerView(routes, "/calendar", RunViews::describeCalendar);
+        routes.get(Requests.RUN_PATH + "/inputs", this::getInputs);
+        registerView(routes, "/calendar", run -> RunViews.describeCalendar(scenarios.loadScenario(run.getSpec())));
         registerView(
                 routes,
                 "/counter-names",
-                run -> engine.decodeGlobalPlan(run.getSpec().globalPlan()).getCounterNames());
+                run -> engine.decodeGlobalPlan(
+                                scenarios.loadScenario(run.getSpec()).globalPlan())
+                        .getCounterNames());
         registerView(routes, "/shards", RunViews::describeShards);
         routes.get(Requests.RUN_PATH + "/events", this::listEvents);
         registerView(routes, "/timings", run -> run.activity().timings());
@@ -60,6 +66,13 @@ final class RunRoutes {
     private RunRecord readRun(Context context) {
         long runId = Requests.parseRunId(context);
         return runs.requireRun(cluster.readState(), runId);
+    }
+
+    /** Streams the scenarios, so that concurrent requests do not each hold a copy. */
+    private void getInputs(Context context) throws IOException {
+        RunInputs inputs = scenarios.executeTask(readRun(context), RunViews::describeInputs);
+        ApiJson.MAPPER.writeValue(
+                context.contentType(ContentType.APPLICATION_JSON).outputStream(), inputs);
     }
 
     private void listRuns(Context context) {
@@ -99,27 +112,21 @@ final class RunRoutes {
         RunRecord run = readRun(context);
         TickHistory history = run.getHistory();
         int lastTick = Math.min(toTick, run.getLastTrustedTick());
-        List<TickHistory.Segment> segments = history.listSegments(fromTick, lastTick);
-        for (TickHistory.Segment segment : segments) {
+        for (TickHistory.Segment segment : history.listSegments(fromTick, lastTick)) {
             blobs.openBlob(segment.blob()).close(); // An error status is possible only before the body starts.
         }
-        Function<TickSummary, CommittedTick> describeTick = RunViews.createTickDescriber(run, engine);
+        Function<TickSummary, CommittedTick> describeTick =
+                RunViews.createTickDescriber(scenarios.loadSince(run.getSpec().getSpecAt(lastTick), fromTick), engine);
         // The array is closed only on success, so that a client cannot take a part of it for the whole.
         SequenceWriter writer = ApiJson.MAPPER
                 .writer()
                 .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
                 .writeValuesAsArray(
                         context.contentType(ContentType.APPLICATION_JSON).outputStream());
-        int nextTick = fromTick;
-        for (TickHistory.Segment segment : segments) {
-            // A blob may also have the ticks of the previous segment, which has replaced them.
-            for (TickSummary summary : readSegment(segment).getRange(nextTick, segment.lastTick())) {
-                writer.write(describeTick.apply(summary));
-            }
-            nextTick = segment.lastTick() + 1;
-        }
-        for (TickSummary summary : history.getRange(Math.max(0, fromTick), Math.max(-1, lastTick))) {
-            writer.write(describeTick.apply(summary));
+        for (Iterator<TickSummary> ticks = history.streamRange(fromTick, lastTick, this::readSegment)
+                        .iterator();
+                ticks.hasNext(); ) {
+            writer.write(describeTick.apply(ticks.next()));
         }
         writer.close();
     }

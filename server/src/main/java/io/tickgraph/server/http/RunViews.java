@@ -8,12 +8,14 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.server.api.ArchiveStatus;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.RunCalendar;
@@ -37,7 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Derives the responses about a run from its record in the commit log. */
-final class RunViews {
+public final class RunViews {
     private static final Pattern SENTENCE_BOUNDARY = Pattern.compile("(?<=\\.) ");
 
     private RunViews() {}
@@ -97,7 +99,7 @@ final class RunViews {
     }
 
     /** Omits the position and the reason of a queued run. */
-    static RunStatus describeRun(RunRecord run) {
+    public static RunStatus describeRun(RunRecord run) {
         boolean isRunning = run.lifecycle().getState() == RunState.RUNNING;
         // The export that waits for a recomputation also waits for its final snapshot.
         String reason = run.isInternal() && run.lifecycle().stall().isPresent()
@@ -130,14 +132,31 @@ final class RunViews {
                 submission.labels().priority().formatName(),
                 queuePosition,
                 submission.labels().source().name(),
-                submission.labels().source().overrides());
+                submission.labels().source().overrides(),
+                run.archives().targets().stream()
+                        .map(target -> describeArchive(run, target))
+                        .toList(),
+                run.archives().source().map(RunArchives.Source::url).orElse(""));
+    }
+
+    private static ArchiveStatus describeArchive(RunRecord run, RunArchives.Target target) {
+        return new ArchiveStatus(
+                target.url(),
+                target.getArchivedTick(),
+                target.extent()
+                        .map(extent ->
+                                Instant.ofEpochMilli(extent.epochMillis()).toString())
+                        .orElse(""),
+                target.intervalSeconds(),
+                target.isPending(run),
+                target.lastAttempt().error());
     }
 
     static String formatSubmissionTime(Submission submission) {
         return Instant.ofEpochMilli(submission.epochMillis()).toString();
     }
 
-    static RunInputs describeInputs(RunRecord run) {
+    public static RunInputs describeInputs(RunRecord run) {
         return new RunInputs(
                 run.getSpec().graphId(),
                 indexSpecsByFirstTick(run).entrySet().stream()
@@ -151,8 +170,7 @@ final class RunViews {
                 getParentRunId(run));
     }
 
-    static RunCalendar describeCalendar(RunRecord run) {
-        RunSpec spec = run.getSpec();
+    static RunCalendar describeCalendar(RunSpec spec) {
         TickCalendar calendar = spec.resultSchema().length > 0
                 ? StoredSchema.decodeCalendar(spec.resultSchema())
                 : Scenario.parseJson(spec.resolveScenarioJson()).findCalendar();
@@ -212,14 +230,17 @@ final class RunViews {
                 isPending && event.mayDelayRun());
     }
 
-    static Function<TickSummary, CommittedTick> createTickDescriber(RunRecord run, Engine engine) {
-        NavigableMap<Integer, List<String>> counterNames = new TreeMap<>();
-        indexSpecsByFirstTick(run)
-                .forEach((firstTick, spec) -> counterNames.put(
-                        firstTick, engine.decodeGlobalPlan(spec.globalPlan()).getCounterNames()));
-        return summary -> describeTick(
-                summary,
-                Objects.requireNonNull(counterNames.floorEntry(summary.tick())).getValue());
+    /** The scenarios of the described ticks must be resident in {@code spec}. */
+    public static Function<TickSummary, CommittedTick> createTickDescriber(RunSpec spec, Engine engine) {
+        var counterNamesByForkTick = new HashMap<Integer, List<String>>();
+        return summary -> {
+            RunSpec tickSpec = spec.getSpecAt(summary.tick());
+            return describeTick(
+                    summary,
+                    counterNamesByForkTick.computeIfAbsent(
+                            tickSpec.getForkTick(),
+                            _ -> engine.decodeGlobalPlan(tickSpec.globalPlan()).getCounterNames()));
+        };
     }
 
     private static CommittedTick describeTick(TickSummary summary, List<String> counterNames) {

@@ -1,15 +1,11 @@
 package io.tickgraph.server.http;
 
 import io.javalin.config.RoutesConfig;
-import io.javalin.http.ConflictResponse;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.protocol.NodeIdentity;
-import io.tickgraph.protocol.coordinator.ClusterService;
-import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
@@ -17,12 +13,11 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.api.RunEstimate;
 import io.tickgraph.server.api.RunRequest;
-import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,17 +31,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that configure a model: submission, fork, estimate and the recovery of a result schema. */
 final class SubmissionRoutes {
-    private static final int MAX_REQUEST_ID_LENGTH = 200;
     private static final long MAX_MODEL_JAR_BYTES = 64 << 20;
 
     private final ClusterGateway cluster;
     private final RunRepository runs;
+    private final ScenarioLoader scenarios;
     private final ClusterBlobs blobs;
     private final Engine engine;
+    private final ArchiveRoutes archives;
     private final VertexIdChecker vertexIdChecker;
     private final ManifestBudget manifestBudget = new ManifestBudget();
 
-    SubmissionRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
+    SubmissionRoutes(
+            ClusterGateway cluster,
+            RunRepository runs,
+            ScenarioLoader scenarios,
+            ClusterBlobs blobs,
+            Engine engine,
+            ArchiveRoutes archives) {
+        this.archives = archives;
+        this.scenarios = scenarios;
         this.cluster = cluster;
         this.runs = runs;
         this.blobs = blobs;
@@ -79,8 +83,8 @@ final class SubmissionRoutes {
                         request.modelJar(),
                         List.of(),
                         !request.vertexIdsChecked()));
-        RepeatedRequests.checkSubmission(run, graphId, scenario);
-        context.json(describeRun(run.id()));
+        RepeatedRequests.checkSubmission(run.withSpec(scenarios.loadScenario(run.getSpec())), graphId, scenario);
+        finishSubmission(context, request, run);
     }
 
     private void forkRun(Context context) throws IOException {
@@ -90,14 +94,16 @@ final class SubmissionRoutes {
         // The parent of an existing fork may have been deleted, or may have become suspect.
         RunRecord run = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> runs.findRunByRequest(state, requestId))
-                .orElseGet(() -> queueFork(context, request, runs.requireRun(state, parentRunId)));
+                .orElseGet(() -> scenarios.executeTask(
+                        runs.requireRun(state, parentRunId), parent -> queueFork(context, request, parent)));
         Optional<RunRecord> parent = RunRepository.containsRun(state, parentRunId)
-                ? Optional.of(runs.requireRun(state, parentRunId))
+                ? Optional.of(scenarios.loadLineage(runs.requireRun(state, parentRunId)))
                 : Optional.empty();
-        RepeatedRequests.checkFork(run, request, parentRunId, parent);
-        context.json(describeRun(run.id()));
+        RepeatedRequests.checkFork(scenarios.loadLineage(run), request, parentRunId, parent);
+        finishSubmission(context, request, run);
     }
 
+    /** All scenarios of {@code parent} must be resident. */
     private RunRecord queueFork(Context context, RunRequest request, RunRecord parent) {
         String graphId = parent.getSpec().graphId();
         if (request.graphId() != null && !request.graphId().equals(graphId)) {
@@ -114,11 +120,17 @@ final class SubmissionRoutes {
                 request.parseLabels(parent.submission().labels().source().name());
         var forkPoint = new Command.ForkPoint(parent.id(), tick);
         return queueRun(context, request, labels, Optional.of(forkPoint), state -> {
-            RunSpec parentSpec = runs.requireRun(state, parent.id()).getSpec();
+            RunSpec parentSpec = parent.getSpec();
             List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
             if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
                 throw new InvalidInputException("The fork would have " + ancestors.size() + " ancestors, the limit is "
                         + RunSpec.MAX_ANCESTOR_COUNT + ". Fork an earlier run instead");
+            }
+            long lineageBytes = ScenarioLoader.sumLineageBytes(ancestors.getFirst());
+            if (lineageBytes > ScenarioLoader.MAX_LINEAGE_BYTES) {
+                throw new InvalidInputException("The scenarios of the fork's ancestors have "
+                        + Math.ceilDiv(lineageBytes, 1 << 20) + " MiB, the limit is "
+                        + (ScenarioLoader.MAX_LINEAGE_BYTES >> 20) + " MiB. Fork an earlier run instead");
             }
             BlobRef modelJar = Optional.ofNullable(request.modelJar())
                     .or(parentSpec::modelJar)
@@ -131,8 +143,8 @@ final class SubmissionRoutes {
     private void getResultSchema(Context context) {
         ClusterState state = cluster.readState();
         int tick = Requests.clampToInt(Requests.parseLong("tick", context.queryParam("tick")));
-        RunSpec spec =
-                runs.requireRun(state, Requests.parseRunId(context)).getSpec().getSpecAt(tick);
+        RunSpec spec = scenarios.loadScenario(
+                runs.requireRun(state, Requests.parseRunId(context)).getSpec().getSpecAt(tick));
         byte[] schema = spec.resultSchema();
         if (schema.length == 0) {
             GraphRecord graph = GraphRoutes.requireGraph(state, spec.graphId());
@@ -148,13 +160,16 @@ final class SubmissionRoutes {
         GraphRecord graph =
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
         RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
-        int machineCount = countMachines(cluster.readState());
+        int machineCount = SubmissionChecks.countMachines(cluster, cluster.readState());
         context.json(manifestBudget.executeTask(graph, () -> RunEstimate.create(graph, spec, machineCount)));
     }
 
-    private RunStatus describeRun(long runId) {
+    private void finishSubmission(Context context, RunRequest request, RunRecord run) {
+        if (request.archive() != null) {
+            archives.attachArchive(context, run, request.archive());
+        }
         ClusterState state = cluster.readState();
-        return RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId));
+        context.json(RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, run.id())));
     }
 
     /** Returns the run with the request's id, after creating it if there is none. */
@@ -166,12 +181,10 @@ final class SubmissionRoutes {
             Function<ClusterState, RunSpec> createSpec) {
         String requestId = Objects.requireNonNullElseGet(
                 request.requestId(), () -> UUID.randomUUID().toString());
-        if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
-            throw new InvalidInputException(
-                    "request_id has " + requestId.length() + " characters, expected 1.." + MAX_REQUEST_ID_LENGTH);
-        }
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
-            throw new InvalidInputException("request_id has an unpaired surrogate, expected valid Unicode text");
+        SubmissionChecks.checkRequestId(requestId);
+        ArchiveRequest archive = request.archive();
+        if (archive != null) {
+            archives.checkForNewRun(requestId, archive);
         }
         // Validation can take seconds, so it is not repeated with the proposal.
         Map<String, RunSpec> specsByRequestId = new HashMap<>();
@@ -180,12 +193,7 @@ final class SubmissionRoutes {
                 FenceKey.forRequest(requestId),
                 state -> runs.findRunByRequest(state, requestId).isPresent(),
                 state -> {
-                    checkQueueSize(state, labels.owner());
-                    HistoryHeap.checkCapacity(
-                            state.catalog(),
-                            cluster.queryService(
-                                    service -> service.getBlobCatalog().countBlobs()),
-                            Runtime.getRuntime().maxMemory());
+                    SubmissionChecks.checkCapacity(cluster, state, labels.owner());
                     RunSpec spec = specsByRequestId.computeIfAbsent(requestId, _ -> createSpec.apply(state));
                     GraphRoutes.requireGraph(state, spec.graphId());
                     forkPoint.ifPresent(point ->
@@ -197,7 +205,7 @@ final class SubmissionRoutes {
                                     requestId,
                                     System.currentTimeMillis(),
                                     spec,
-                                    countMachines(state),
+                                    SubmissionChecks.countMachines(cluster, state),
                                     forkPoint,
                                     labels),
                             spec.modelJar().map(FenceKey::forBlob).stream().toList());
@@ -206,29 +214,6 @@ final class SubmissionRoutes {
                             .orElse(command);
                 });
         return runs.findRunByRequest(result, requestId).orElseThrow();
-    }
-
-    /** One owner may take half of the space that the other owners' runs leave, so that there is always room for theirs. */
-    private static void checkQueueSize(ClusterState state, String owner) {
-        long ownerBytes = state.runs().stream()
-                .filter(run -> state.getLabels(run).owner().equals(owner))
-                .mapToLong(RunRecord::estimateSizeBytes)
-                .sum();
-        if (ownerBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION - state.estimateSizeBytes()) {
-            throw new ConflictResponse("The runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
-                    + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some."
-                    + " An ended run whose record exceeds 64 MiB stays in the commit log until it is deleted");
-        }
-    }
-
-    /** Includes unreachable workers, so that an outage does not reduce the number of replicas of a new run. */
-    private int countMachines(ClusterState state) {
-        return (int) cluster.queryService(ClusterService::getWorkers).stream()
-                .map(WorkerView::identity)
-                .filter(worker -> !state.drainedWorkerNames().contains(worker.name()))
-                .map(NodeIdentity::machine)
-                .distinct()
-                .count();
     }
 
     static Scenario resolveScenario(RunRequest request, @Nullable String defaultJson) {

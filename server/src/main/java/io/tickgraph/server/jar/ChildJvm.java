@@ -18,7 +18,8 @@ public final class ChildJvm {
             "-Djava.library.path=" + System.getProperty("java.library.path"),
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED");
 
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
     public static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);

@@ -3,6 +3,7 @@ package io.tickgraph.server.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.FileLocks;
 import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +43,9 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Refuses a directory, existing or not, on a file system that loses synced data at a restart. */
     public static void checkDurable(Path directory) throws IOException {
-        String type = findFileStore(directory).type();
+        Path existing = findExistingAncestor(directory);
+        String type = MountTable.findFileSystemType(existing)
+                .orElse(Files.getFileStore(existing).type());
         if (MEMORY_FILE_SYSTEMS.contains(type)) {
             throw new InvalidInputException(directory + " is on " + type + ", which keeps files in memory only, so a "
                     + "restart of this machine would lose committed ticks. Choose a directory on a disk");
@@ -52,7 +55,7 @@ public final class DataDirectory implements AutoCloseable {
     /** Returns whether another process has opened {@code root}, whatever its user or PID namespace. */
     public static boolean isInUse(Path root) throws IOException {
         try (FileChannel lockChannel = FileChannel.open(getLockPath(root), StandardOpenOption.READ)) {
-            return lockChannel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+            return !FileLocks.tryLockShared(lockChannel, getLockPath(root));
         } catch (NoSuchFileException _) {
             return false;
         }
@@ -77,19 +80,19 @@ public final class DataDirectory implements AutoCloseable {
     /** Opens or creates {@code root}. {@code lockTimeout} covers the exit of a process that was just killed. */
     static DataDirectory open(Path root, long clusterId, String role, Duration lockTimeout)
             throws IOException, InterruptedException {
-        FileStore fileStore = findFileStore(root);
+        FileStore fileStore = Files.getFileStore(findExistingAncestor(root));
         // A read-only or virtual file system also has no usable bytes, and never will.
         FullDiskRetry.Operation<Long> usableBytes = () ->
                 fileStore.isReadOnly() || fileStore.getTotalSpace() == 0 ? Long.MAX_VALUE : fileStore.getUsableSpace();
         return FullDiskRetry.runOperation(root, usableBytes, () -> lockAndStamp(root, clusterId, role, lockTimeout));
     }
 
-    private static FileStore findFileStore(Path directory) throws IOException {
+    private static Path findExistingAncestor(Path directory) {
         Path existing = directory.toAbsolutePath();
         while (!Files.exists(existing)) {
             existing = existing.resolveSibling("");
         }
-        return Files.getFileStore(existing);
+        return existing;
     }
 
     private static DataDirectory lockAndStamp(Path root, long clusterId, String role, Duration lockTimeout)
@@ -99,7 +102,7 @@ public final class DataDirectory implements AutoCloseable {
                 FileChannel.open(getLockPath(root), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             for (long retryCount = lockTimeout.dividedBy(LOCK_RETRY_DELAY);
-                    lockChannel.tryLock() == null;
+                    !FileLocks.tryLock(lockChannel, getLockPath(root));
                     retryCount--) {
                 if (retryCount <= 0) {
                     throw new InvalidInputException("Another process is using the data directory " + root);

@@ -46,7 +46,7 @@ public final class JvmOptions {
      * {@link OutOfMemoryError} halts a worker only outside a task, so that one model cannot stop every worker.
      */
     public static List<String> listWorkerOptions(WorkerLimits limits) {
-        return addCommonOptions(
+        List<String> options = addCommonOptions(
                 limits.memoryBytes() / 4,
                 "-XX:ActiveProcessorCount=" + Math.max(Math.min(2, LocalHost.getCoreCount()), limits.threadCount()),
                 // A pause or marking cycle on one worker delays all. See journal/garbage-collection.md.
@@ -56,6 +56,11 @@ public final class JvmOptions {
                 "-XX:MaxNewSize=256m",
                 "-XX:MinHeapFreeRatio=60",
                 "-XX:MaxHeapFreeRatio=100");
+        if (limits.threadCount() < 4) {
+            // By default C2 then has one thread, and every hot method waits behind one that takes 2 s to compile.
+            options.add("-XX:CICompilerCount=3");
+        }
+        return options;
     }
 
     /** Returns the heap limit of each process in which the worker executes a model jar. */

@@ -2,6 +2,7 @@ package io.tickgraph.server.process;
 
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.protocol.Durations;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.codec.Messages;
 import io.tickgraph.protocol.coordinator.Coordinator;
@@ -9,6 +10,9 @@ import io.tickgraph.protocol.coordinator.CoordinatorSettings;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
+import io.tickgraph.server.archive.ArchiveMessageRouter;
+import io.tickgraph.server.archive.TransferAgent;
+import io.tickgraph.server.archive.TransferChannel;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.config.CoordinatorEndpoint;
 import io.tickgraph.server.http.HttpApi;
@@ -27,6 +31,7 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +45,9 @@ public final class ServerProcess {
     /** What a worker leaves free of its file system, so that a coordinator on it can still commit the deletion of a run. */
     private static final long COMMIT_LOG_RESERVE_BYTES = 32L << 20;
 
+    /** A coordinator expects a large run once the workers store this much. A small cluster has no core to spare for preloading. */
+    private static final long MIN_PRELOAD_BLOB_BYTES = 1L << 30;
+
     private final ProcessOptions options;
     private final ClusterCredentials credentials;
     private final String role;
@@ -50,6 +58,9 @@ public final class ServerProcess {
     private final Engine engine = new ShardedEngine();
     /** In closing order, the reverse of the order of creation. */
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+    /** Set before the process can be stopped; a coordinator has none. */
+    private @Nullable WorkerHooks workerHooks;
 
     private ServerProcess(ProcessOptions options, String role, int computeThreadCount)
             throws IOException, InterruptedException {
@@ -67,11 +78,20 @@ public final class ServerProcess {
     }
 
     /** Runs a worker until the JVM exits. */
-    public static void runWorker(ProcessOptions options, WorkerLimits limits) throws IOException, InterruptedException {
+    public static void runWorker(ProcessOptions options, WorkerLimits limits, WorkerHooks hooks)
+            throws IOException, InterruptedException {
         var process = new ServerProcess(options, ClusterFile.ProcessEntry.WORKER, limits.threadCount());
         Worker worker = process.startWorker(limits);
+        process.workerHooks = hooks;
+        hooks.handleStart();
         var releaser = new IdleMemoryReleaser();
-        process.superviseProcess(() -> releaser.releaseIfDue(!worker.hasRuns()));
+        var preloader = new EnginePreloader(process.engine, /* executesTicks= */ true);
+        process.superviseProcess(() -> {
+            if (worker.expectsRun()) {
+                preloader.startOnce();
+            }
+            releaser.releaseIfDue(!worker.hasRuns() && !worker.expectsRun());
+        });
     }
 
     /** Runs a coordinator until the JVM exits. */
@@ -109,7 +129,8 @@ public final class ServerProcess {
                 new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes(), COMMIT_LOG_RESERVE_BYTES),
                 isolatingEngine,
                 settings);
-        runtime.start(worker);
+        var archiveAgent = new TransferAgent(runtime, worker.getBlobNode(), worker.getTransferScheduler());
+        runtime.start(new ArchiveMessageRouter(worker, archiveAgent::handleMessage));
         return worker;
     }
 
@@ -141,11 +162,22 @@ public final class ServerProcess {
                         options.config().listTransportAddresses(),
                         options.config().mapVoterAddresses().size()));
         commitLog.setJoinCondition(coordinator::hasCaughtUp);
-        runtime.start(coordinator);
+        var archiveTransfers = new TransferChannel(runtime, runtime::send);
+        runtime.start(new ArchiveMessageRouter(coordinator, archiveTransfers::handleMessage));
         var apiOptions = new HttpApi.Options(bindHost, apiPort, Tls.isRequiredFor(options.host()), credentials);
         var coordinatorUrls = options.config().coordinators().stream()
                 .collect(Collectors.toMap(CoordinatorEndpoint::name, CoordinatorEndpoint::toApiUrl));
-        addResource(HttpApi.start(apiOptions, runtime, coordinator, engine, coordinatorUrls));
+        addResource(HttpApi.start(apiOptions, runtime, coordinator, engine, coordinatorUrls, archiveTransfers));
+        runtime.execute(() -> preloadEngineIfDue(coordinator));
+    }
+
+    /** Runs on the event loop, and repeats until it has started the preloader. */
+    private void preloadEngineIfDue(Coordinator coordinator) {
+        if (coordinator.getBlobCatalog().sumWorkerBytes() >= MIN_PRELOAD_BLOB_BYTES) {
+            new EnginePreloader(engine, /* executesTicks= */ false).startOnce();
+        } else {
+            runtime.schedule(Durations.SECOND_NANOS, () -> preloadEngineIfDue(coordinator));
+        }
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {
@@ -181,6 +213,9 @@ public final class ServerProcess {
 
     /** Everything confirmed is already durable, so the JVM exits after the timeout even if a resource is still open. */
     private void stopProcess() {
+        if (workerHooks != null) {
+            workerHooks.handleTermination();
+        }
         LOGGER.info("Stopping {} {}", role, identity.name());
         Thread closer = Thread.ofPlatform().name("close-resources").daemon().start(() -> {
             for (AutoCloseable resource : resources) {

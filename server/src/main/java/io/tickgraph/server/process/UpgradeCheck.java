@@ -3,8 +3,9 @@ package io.tickgraph.server.process;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.graph.GraphManifest;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.RunCatalog;
@@ -26,10 +27,14 @@ import java.util.function.Predicate;
 
 /**
  * Refuses an upgrade that would lose output rows or snapshots. Those that are not stored can be obtained only by executing
- * their ticks again, which this release cannot do for a run with a corrected rule.
+ * their ticks again, since the upgrade discards logs and checkpoints. This release cannot do so for a run with a
+ * corrected rule, and cannot rely on it for a jar that was not checked for determinism.
  */
 public final class UpgradeCheck {
     private static final String LOST_SNAPSHOTS_VARIABLE = "TICKGRAPH_ACCEPT_LOST_SNAPSHOTS";
+
+    private static final String IRREPRODUCIBLE_MODELS =
+            "a rule that has since been corrected, or a model jar that has verify = \"sampled\" or was submitted before release 0.3.0";
 
     private UpgradeCheck() {}
 
@@ -59,27 +64,28 @@ public final class UpgradeCheck {
         // A log with a value of the current format has been upgraded already.
         for (ClusterState state : StoredState.readStates(
                 commitLogDirectory, clusterId, new ClusterStateMachine(), ClusterStateMachine::hasCurrentFormat)) {
-            checkState(state);
+            checkState(state, hasCopy);
             if (!"1".equals(System.getenv(LOST_SNAPSHOTS_VARIABLE))) {
                 checkSnapshots(state, DataDirectory.getStorePath(dataDirectory), hasCopy);
             }
         }
     }
 
-    static void checkState(ClusterState state) {
+    static void checkState(ClusterState state, Predicate<BlobRef> hasCopy) {
         var runIds = new ArrayList<Long>();
         for (RunRecord run : state.runs()) {
             if (!run.isInternal()
                     && !run.lifecycle().hasFailure()
                     && run.lifecycle().recomputesOutputs()
                     && run.getOutputTick() < run.getCommittedTick()
-                    && usesCorrectedRule(state, run, run.getOutputTick(), run.getCommittedTick())) {
+                    && usesCorrectedRule(
+                            state, run, findStoredTick(run, run.getOutputTick(), hasCopy), run.getCommittedTick())) {
                 runIds.add(run.id());
             }
         }
         if (!runIds.isEmpty()) {
             throw new InvalidInputException("Cannot upgrade without losing output rows of the runs " + runIds
-                    + ", which use a rule that has since been corrected, or a model jar. Nothing was changed. "
+                    + ", which use " + IRREPRODUCIBLE_MODELS + ". Nothing was changed. "
                     + "Start the earlier release again, execute 'tickgraph cancel' and then 'tickgraph results' for each "
                     + "of these runs, and repeat the upgrade. For a jar's run, which may be able to continue, 'tickgraph "
                     + "pause' can replace 'cancel' while it is RUNNING; a QUEUED or pre-empted one must execute first. "
@@ -90,12 +96,12 @@ public final class UpgradeCheck {
 
     /**
      * Checks the final snapshots of completed runs, which an earlier release may have evicted, {@code snapshot_ticks}, and the
-     * snapshots from which queued forks start.
+     * snapshots from which unfinished forks start or are recomputed.
      */
     static void checkSnapshots(ClusterState state, Path storeDirectory, Predicate<BlobRef> hasCopy) {
         var ticksByRun = new TreeMap<Long, List<Integer>>();
         Consumer<RunRecord> checkRun = run -> {
-            List<Integer> ticks = listRequiredSnapshotTicks(run).stream()
+            List<Integer> ticks = listRequiredSnapshotTicks(run, hasCopy).stream()
                     .filter(tick -> needsCorrectedRule(state, run, tick, hasCopy))
                     .toList();
             if (!ticks.isEmpty()) {
@@ -108,22 +114,23 @@ public final class UpgradeCheck {
         }
         if (!ticksByRun.isEmpty()) {
             throw new InvalidInputException("Cannot upgrade without losing the snapshots " + ticksByRun
-                    + " (RUN=[TICK]), which are not stored, and whose runs use a rule that has since been corrected, or a "
-                    + "model jar. Nothing was changed. Start the earlier release again, execute 'tickgraph export RUN "
+                    + " (RUN=[TICK]), which are not stored, and whose runs use " + IRREPRODUCIBLE_MODELS
+                    + ". Nothing was changed. Start the earlier release again, execute 'tickgraph export RUN "
                     + "--tick TICK --output FILE' for each, which recomputes and stores it, and repeat the upgrade. To "
                     + "upgrade without those that remain, set the environment variable " + LOST_SNAPSHOTS_VARIABLE
                     + "=1 for every coordinator");
         }
     }
 
-    private static List<Integer> listRequiredSnapshotTicks(RunRecord run) {
+    private static List<Integer> listRequiredSnapshotTicks(RunRecord run, Predicate<BlobRef> hasCopy) {
         RunSpec spec = run.getSpec();
         var ticks = new TreeSet<>(spec.snapshotTicks());
         if (run.lifecycle().phase() == RunState.COMPLETED) {
             ticks.add(spec.finalTick());
         }
         ticks.removeIf(tick -> tick <= spec.getForkTick());
-        if (run.lifecycle().phase() == RunState.QUEUED && spec.origin().isPresent()) {
+        if (!run.lifecycle().phase().isTerminal()
+                && findStoredTick(run, run.getCommittedTick(), hasCopy) < spec.getForkTick()) {
             ticks.add(spec.getForkTick());
         }
         return ticks.stream()
@@ -133,12 +140,18 @@ public final class UpgradeCheck {
 
     /** Returns whether the state at {@code tick} can be obtained only by executing a scenario with a corrected rule. */
     private static boolean needsCorrectedRule(ClusterState state, RunRecord run, int tick, Predicate<BlobRef> hasCopy) {
-        int storedTick = run.archive().snapshots().stream()
-                .filter(snapshot -> snapshot.getTick() <= tick && !snapshot.hasMissingBlob(hasCopy.negate()))
-                .mapToInt(Archive.Snapshot::getTick)
+        int storedTick = findStoredTick(run, tick, hasCopy);
+        return storedTick < tick && usesCorrectedRule(state, run, storedTick, tick);
+    }
+
+    /** Returns the tick of the latest complete snapshot up to {@code tick}, or -1. */
+    private static int findStoredTick(RunRecord run, int tick, Predicate<BlobRef> hasCopy) {
+        return run.artifacts().snapshots().stream()
+                .filter(snapshot -> snapshot.getTick() <= tick
+                        && snapshot.residentShards().stream().allMatch(hasCopy))
+                .mapToInt(Artifacts.Snapshot::getTick)
                 .max()
                 .orElse(-1);
-        return storedTick < tick && usesCorrectedRule(state, run, storedTick, tick);
     }
 
     /** Refuses a missing or damaged copy, since this coordinator would otherwise upgrade its log while the others refuse. */
@@ -179,12 +192,13 @@ public final class UpgradeCheck {
     }
 
     /**
-     * Assumes a corrected rule in every jar. Few coordinators hold it, and only its execution shows whether this release
-     * accepts it and reproduces its ticks.
+     * Assumes a corrected rule in a jar, unless it has the present rules and two JVMs have agreed on each of its ticks. Few
+     * coordinators hold it, and only its execution shows whether this release reproduces it.
      */
     private static boolean usesCorrectedRule(RunSpec spec, GraphManifest graph) {
         if (spec.modelJar().isPresent()) {
-            return true;
+            return !StoredVersion.isAfterThirdVersion(spec.scenarioJson())
+                    || !spec.getPolicy().verifiesBeforeCommit();
         }
         try {
             ModelLoader.loadModel(Scenario.parseJson(spec.resolveScenarioJson()), graph, new byte[0])

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.WeakHashMap;
@@ -17,6 +18,9 @@ import java.util.function.LongSupplier;
  * by one of its own, and within a run as {@link TickTask} specifies. Thread-safe.
  */
 final class FairTaskQueue {
+    /** Beside a longer task, a wake-up of the event loop is negligible. */
+    private static final long MAX_SHORT_TASK_NANOS = 1_000_000;
+
     private final LongSupplier clock;
     private final Map<CpuShare, Account> accounts = new WeakHashMap<>();
     private final List<Account> waitingAccounts = new ArrayList<>();
@@ -26,7 +30,7 @@ final class FairTaskQueue {
 
     private long taskCount;
 
-    private record QueuedTask(int tick, long expectedNanos, long index, Runnable execution) {
+    private record QueuedTask(boolean isTickWork, int tick, long expectedNanos, long index, Runnable execution) {
         static final Comparator<QueuedTask> ORDER = Comparator.comparingInt(QueuedTask::tick)
                 .thenComparingLong(task -> -task.expectedNanos())
                 .thenComparingLong(QueuedTask::index);
@@ -61,7 +65,23 @@ final class FairTaskQueue {
             account.lastTick = tickTask.tick();
             expectedNanos = tickTask.expectedNanos();
         }
-        account.tasks.add(new QueuedTask(account.lastTick, expectedNanos, taskCount++, execution));
+        account.tasks.add(new QueuedTask(
+                task.work() instanceof TickTask, account.lastTick, expectedNanos, taskCount++, execution));
+    }
+
+    /**
+     * Returns whether the callback of {@code task} can wait for that of its run's next task: that one is short, and for a
+     * {@link TickTask} it belongs to the same tick, so no report waits longer.
+     */
+    synchronized boolean hasShortSuccessor(CpuShare.Task<?> task) {
+        QueuedTask next =
+                Objects.requireNonNull(accounts.get(task.share())).tasks.peek();
+        if (next == null || next.expectedNanos() > MAX_SHORT_TASK_NANOS) {
+            return false;
+        }
+        return task.work() instanceof TickTask<?> tickTask
+                ? next.isTickWork() && next.tick() == tickTask.tick()
+                : !next.isTickWork();
     }
 
     /** Must be called once after each {@link #addTask}. */

@@ -3,6 +3,7 @@ package io.tickgraph.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.storage.MalformedDataException;
 import java.nio.ByteBuffer;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 final class Handshake {
     static final int MAX_ADDRESS_BYTES = 264;
     private static final int MAGIC = 0x54474E50;
-    private static final int PROTOCOL_VERSION = 3;
+    private static final int PROTOCOL_VERSION = ClusterStateMachine.FORMAT_VERSION;
     private static final int NONCE_BYTES = 16;
     private static final int ADDRESS_OFFSET = 2 * Integer.BYTES + NONCE_BYTES;
     private static final int HELLO_BYTES = ADDRESS_OFFSET + MAX_ADDRESS_BYTES;

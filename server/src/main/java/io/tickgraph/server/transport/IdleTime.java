@@ -5,10 +5,10 @@ import java.util.List;
 
 /** Measures the idle time of a set of CPUs between two readings of {@code /proc/stat}. */
 final class IdleTime {
-    private static final int IDLE_FIELD = 4;
-    private static final int IO_WAIT_FIELD = 5;
+    static final int IDLE_FIELD = 4;
+    static final int IO_WAIT_FIELD = 5;
     /** The guest times that follow it are also counted as user time. */
-    private static final int STEAL_FIELD = 8;
+    static final int STEAL_FIELD = 8;
 
     private final BitSet cpus;
     private long previousIdleTicks;

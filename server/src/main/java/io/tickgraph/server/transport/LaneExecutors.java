@@ -40,6 +40,8 @@ final class LaneExecutors implements AutoCloseable {
     private final ExecutorService diskPool;
     private final ExecutorService backgroundPool =
             createElasticPool(DISK_THREAD_COUNT, createThreadFactory("background-", BACKGROUND_NICE_INCREMENT));
+    private final ExecutorService memoryCheckPool =
+            createElasticPool(LOG_THREAD_COUNT, createThreadFactory("background-check-", BACKGROUND_NICE_INCREMENT));
 
     LaneExecutors(int computeThreadCount) {
         int[] cpus = ThreadScheduling.selectCpus(computeThreadCount);
@@ -62,10 +64,14 @@ final class LaneExecutors implements AutoCloseable {
 
     /** Queues {@code task}, and returns the action that gives it a thread. */
     Runnable enqueueTask(CpuShare.Task<?> task, boolean isDeprioritized, Runnable execution) {
-        FairTaskQueue queue = isDeprioritized ? deprioritizedTasks : fairTasks;
+        FairTaskQueue queue = getTaskQueue(isDeprioritized);
         ComputePool pool = isDeprioritized ? deprioritizedPool : computePool;
         queue.addTask(task, execution);
         return () -> pool.execute(queue::runNextTask);
+    }
+
+    FairTaskQueue getTaskQueue(boolean isDeprioritized) {
+        return isDeprioritized ? deprioritizedTasks : fairTasks;
     }
 
     void executeTask(Lane lane, Runnable task) {
@@ -73,6 +79,7 @@ final class LaneExecutors implements AutoCloseable {
             case COMPUTE -> computePool.execute(task);
             case BACKGROUND_COMPUTE -> backgroundComputePool.execute(task);
             case BACKGROUND -> backgroundPool.execute(task);
+            case MEMORY_CHECK -> memoryCheckPool.execute(task);
             case LOG -> logPool.execute(task);
             case DISK -> diskPool.execute(task);
         }
@@ -81,8 +88,14 @@ final class LaneExecutors implements AutoCloseable {
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {
-        List<ExecutorService> pools =
-                List.of(computePool, deprioritizedPool, backgroundComputePool, logPool, diskPool, backgroundPool);
+        List<ExecutorService> pools = List.of(
+                computePool,
+                deprioritizedPool,
+                backgroundComputePool,
+                logPool,
+                diskPool,
+                backgroundPool,
+                memoryCheckPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService pool : pools) {

@@ -13,6 +13,7 @@ import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -30,12 +31,14 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     private static final int HALT_EXIT_STATUS = 70;
 
     private final NodeLoop loop;
+    private final CallbackBatcher callbacks;
     private final int computeThreadCount;
     private final LaneExecutors lanes;
     private final Set<LaneExecutors> separateLanes =
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Sockets sockets;
     private final Transport transport;
+    private final StolenTime stolenTime = new StolenTime(Path.of("/proc/stat"), System.nanoTime());
     private Set<Long> deprioritizedRunIds = Set.of();
 
     /**
@@ -65,6 +68,7 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     NodeRuntime(Options options, RecordCodec<Message> codec, Predicate<String> requiresTls, Consumer<String> terminator)
             throws IOException {
         loop = new NodeLoop(terminator);
+        callbacks = new CallbackBatcher(loop);
         computeThreadCount = options.computeThreadCount();
         lanes = new LaneExecutors(computeThreadCount);
         sockets = new Sockets(loop.getEventLoop(), options.credentials(), requiresTls);
@@ -93,6 +97,11 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     @Override
     public void execute(Runnable callback) {
         loop.execute(callback);
+    }
+
+    @Override
+    public double measureStolenFraction() {
+        return stolenTime.measureFraction(getNanos());
     }
 
     @Override
@@ -168,21 +177,28 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             Callable<T> task,
             Consumer<T> onSuccess,
             Consumer<Throwable> onFailure) {
-        Runnable execution = () -> {
-            try {
-                T result = task.call();
-                loop.execute(() -> onSuccess.accept(result));
-            } catch (Exception | Error failure) {
-                loop.execute(() -> onFailure.accept(failure));
-            }
-        };
         if (task instanceof CpuShare.Task<T> sharedTask) {
             boolean isDeprioritized =
                     deprioritizedRunIds.contains(sharedTask.share().getRunId());
+            FairTaskQueue queue = executors.getTaskQueue(isDeprioritized);
+            Runnable execution = () -> {
+                Runnable callback = runTask(task, onSuccess, onFailure);
+                callbacks.addCallback(callback, queue.hasShortSuccessor(sharedTask));
+            };
             // An idle thread would otherwise take the first task of a release instead of the longest.
             loop.executeAfterCallback(executors.enqueueTask(sharedTask, isDeprioritized, execution));
         } else {
-            executors.executeTask(lane, execution);
+            executors.executeTask(lane, () -> loop.execute(runTask(task, onSuccess, onFailure)));
+        }
+    }
+
+    /** Returns the callback for the outcome of {@code task}. */
+    private static <T> Runnable runTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        try {
+            T result = task.call();
+            return () -> onSuccess.accept(result);
+        } catch (Exception | Error failure) {
+            return () -> onFailure.accept(failure);
         }
     }
 

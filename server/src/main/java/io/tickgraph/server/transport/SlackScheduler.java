@@ -32,8 +32,11 @@ public final class SlackScheduler {
     static final int SCHED_IDLE = 5;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlackScheduler.class);
+
+    /** Without C1, which takes little time, and for which the compute threads would otherwise wait in the interpreter. */
     private static final Pattern BACKGROUND_THREAD_NAME =
-            Pattern.compile("C[12] Compiler|G1 (Conc|Main|Refine)|low-compute-|background-|replay-|disk-");
+            Pattern.compile("C2 Compiler|G1 (Conc|Main|Refine)|low-compute-|background-|replay-|disk-");
+
     private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
     private static final int SAMPLES_PER_THREAD_SCAN = 4;

@@ -37,17 +37,23 @@ export class Chart {
     this.#forkMarker = createElement("div", "fork-marker", `fork at ${this.#formatTick(forkTick)}`);
     this.#valueElements = series.map(() => createElement("b", ""));
     getElement("curve-legend").replaceChildren(...series.map((entry, index) => this.#createLegendEntry(entry, index)));
+    // The page keeps its height, and so its scrollbar and scroll position, while a chart is replaced.
+    getElement("chart").style.minHeight = `${HEIGHT}px`;
     this.#plot = new uPlot(this.#createOptions(series), [[], ...series.map(() => [])], getElement("chart"));
     this.#plot.over.append(this.#forkMarker);
   }
 
-  /** `columns` are the ticks, then the values of each series. */
-  setData(columns) {
+  /** Returns the range of ticks that the user has selected, or undefined. */
+  findZoom() {
     const { min, max } = this.#plot.scales.x;
-    const isZoomed = min > this.#plot.data[0][0] || max < this.#plot.data[0].at(-1);
-    this.#plot.setData(columns, !isZoomed);
-    if (isZoomed) {
-      this.#plot.setScale("x", { min, max }); // Redraws the range, whose indexes change when old ticks expire.
+    return min > this.#plot.data[0][0] || max < this.#plot.data[0].at(-1) ? { min, max } : undefined;
+  }
+
+  /** `columns` are the ticks, then the values of each series. `zoom` is a result of `findZoom`. */
+  setData(columns, zoom) {
+    this.#plot.setData(columns, !zoom);
+    if (zoom) {
+      this.#plot.setScale("x", zoom); // Redraws the range, whose indexes change when old ticks expire.
     }
     const width = getElement("chart").clientWidth;
     if (this.#plot.width !== width) {

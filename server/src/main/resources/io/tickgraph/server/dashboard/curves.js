@@ -58,13 +58,15 @@ export class Curves {
     return isLoaded ? this.lastTick : (await this.#fetchTicks(committedTick, committedTick))[0];
   }
 
-  renderChart() {
-    if (!this.#chart || this.#chartedCounterCount !== this.#valuesByCounter.size) {
+  /** `hasNewScale` replaces the chart. A new chart keeps the zoom. */
+  renderChart(hasNewScale = false) {
+    const zoom = this.#chart?.findZoom();
+    if (hasNewScale || !this.#chart || this.#chartedCounterCount !== this.#valuesByCounter.size) {
       this.destroyChart();
       this.#chart = this.#createChart([...this.#valuesByCounter.keys()]);
       this.#chartedCounterCount = this.#valuesByCounter.size;
     }
-    this.#chart.setData(this.#listColumns().map((column) => column.slice()));
+    this.#chart.setData(this.#listColumns().map((column) => column.slice()), zoom);
     showMessage("curve-note", this.#ticks[0] > 0 ? `the latest ${formatInteger(MAX_TICK_COUNT)} ticks` : "");
   }
 

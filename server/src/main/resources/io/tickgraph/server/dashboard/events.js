@@ -4,13 +4,19 @@ import { createBadge, createElement, createTable, renderInto } from "./dom.js";
 import { formatCount, formatDuration, formatInteger, formatTime } from "./format.js";
 
 const GROUP_INTERVAL_MILLIS = 2000;
+const MIGRATION_INTERVAL_MILLIS = 60_000;
 const MAX_GROUP_COUNT = 500;
 const MAX_PRECISE_SECONDS = 100;
+const MAX_INLINE_DETAIL_LENGTH = 400;
 const USER_REQUEST_TEXT = "by the user";
 const HEADINGS = ["Time", "Event", "Detail", "Shards", "Tick", "Time lost", "Workers"];
 
-function areSimultaneous(earlierEvent, laterEvent) {
-  return Date.parse(laterEvent.time) - Date.parse(earlierEvent.time) < GROUP_INTERVAL_MILLIS;
+function areSimultaneous(earlierEvent, laterEvent, intervalMillis = GROUP_INTERVAL_MILLIS) {
+  return Date.parse(laterEvent.time) - Date.parse(earlierEvent.time) < intervalMillis;
+}
+
+function continuesMigrations(group, event) {
+  return group?.[0].type === "migration" && areSimultaneous(group.at(-1), event, MIGRATION_INTERVAL_MILLIS);
 }
 
 /** Combines the events that one fault causes on many shards, and consecutive migrations. The newest group is first. */
@@ -31,9 +37,9 @@ function groupEvents(events) {
     const isSameFault =
       group?.[0].recovery_tick === event.recovery_tick &&
       (areSimultaneous(group[0], event) || group[0].to_tick === event.to_tick);
-    if (event.type === "migration" && groups.at(-1)?.[0].type === "migration") {
+    if (event.type === "migration" && continuesMigrations(groups.at(-1), event)) {
       groups.at(-1).push(event);
-    } else if (isSameFault && event.shard >= 0) {
+    } else if (isSameFault && event.shard >= 0 && event.type !== "migration") {
       group.push(event);
     } else {
       groups.push([event]);
@@ -69,6 +75,17 @@ function formatDetail(group) {
   return [formatDistinct(causes, 1), replayText].filter(Boolean).join("; ");
 }
 
+/** A stack trace keeps its lines, and scrolls by itself. */
+function createDetail(group) {
+  const text = formatDetail(group);
+  return text.includes("\n") || text.length > MAX_INLINE_DETAIL_LENGTH ? createElement("div", "long-text", text) : text;
+}
+
+function formatTimeRange(group) {
+  const [firstTime, lastTime] = [group[0], group.at(-1)].map((event) => formatTime(event.time));
+  return firstTime === lastTime ? firstTime : `${firstTime} to ${lastTime}`;
+}
+
 /** The delay of a resumption is that of its pause, and a migration or a change of verification has none. */
 function hasTimeLost([event]) {
   return !["resume", "migration", "verification"].includes(event.type);
@@ -101,9 +118,9 @@ function createCells(group, groups, isCurrentShortage) {
   const ticks = group.map((event) => Math.max(0, event.to_tick));
   const [firstTick, lastTick] = [Math.min(...ticks), Math.max(...ticks)].map(formatInteger);
   return [
-    formatTime(group[0].time),
+    formatTimeRange(group),
     createBadge(group[0].type),
-    isCurrentShortage ? "for the reason above" : formatDetail(group),
+    isCurrentShortage ? "for the reason above" : createDetail(group),
     group[0].shard < 0 ? "all" : formatShards(group),
     group[0].type === "migration" && firstTick !== lastTick ? `${firstTick}–${lastTick}` : lastTick,
     formatTimeLost(group, groups),

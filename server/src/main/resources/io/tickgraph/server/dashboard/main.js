@@ -130,10 +130,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
     pollUntilUnauthorized();
   }
 });
-getElement("logarithmic").addEventListener("change", () => {
-  curves.destroyChart();
-  curves.renderChart();
-});
+getElement("logarithmic").addEventListener("change", () => curves.renderChart(true));
 getElement("sign-out").addEventListener("click", () => {
   deleteToken();
   location.reload();

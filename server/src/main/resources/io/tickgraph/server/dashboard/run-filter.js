@@ -1,7 +1,7 @@
 // The filter of the run list.
 
 import { getElement } from "./dom.js";
-import { listStateLabels } from "./runs.js";
+import { formatTitle, listLabels, listStateLabels } from "./runs.js";
 import { findScenario, getScenarioName } from "./scenarios.js";
 
 /** Gives the equivalent spellings of a `--set` argument one form: without quotes, and with `a.0` for `a[0]`. */
@@ -13,6 +13,15 @@ function normalizeText(text) {
 function normalizeValue(text) {
   const setting = /^(model\.[^=]+=)(-?\d+(?=[.e])(?:\.\d+)?(?:e[+-]?\d+)?)$/;
   return text.replace(setting, (_, key, number) => `${key}${Number(number)}`);
+}
+
+/** Makes one term of "run 14" or "of run 14", as a card shows them, so that the number must be the whole id. */
+function joinRunReferences(terms) {
+  return terms
+    .join("\n")
+    .replace(/^(of\n)?run\n\d+$/gm, (reference) => reference.replaceAll("\n", " "))
+    .split("\n")
+    .filter(Boolean);
 }
 
 /** Splits at spaces, except within quotes, brackets or braces. */
@@ -27,10 +36,10 @@ function splitTerms(text) {
       terms[terms.length - 1] += token;
     }
   }
-  return terms.map(normalizeText).filter(Boolean);
+  return joinRunReferences(terms.map(normalizeText).filter(Boolean));
 }
 
-/** `fieldTexts` have the form KEY=VALUE; `shownTexts` are those on the run's card. */
+/** `fieldTexts` have the form KEY=VALUE; `valueTexts` and `labelTexts` are those on the run's card. */
 function indexRun(run) {
   const fields = [
     ["run", run.run_id],
@@ -44,14 +53,20 @@ function indexRun(run) {
   const settings = [...run.overrides, ...(findScenario(run)?.settings ?? [])];
   return {
     fieldTexts: [...fields.map(([key, value]) => `${key}=${value}`), ...settings].map(normalizeText).map(normalizeValue),
-    shownTexts: [...fields.map(([, value]) => value), ...run.overrides].map(normalizeText),
+    valueTexts: [...fields.map(([, value]) => value), ...run.overrides].map(normalizeText),
+    labelTexts: ["run", formatTitle(run), ...listLabels(run)].map(normalizeText),
   };
 }
 
 /** A term KEY=VALUE must match the whole key and value, so that seed=1 excludes seed=12. */
-function matchesTerm({ fieldTexts, shownTexts }, term) {
+function matchesTerm({ fieldTexts, valueTexts, labelTexts }, term) {
+  const containsTerm = (text) => text.includes(term);
+  const [, parentPrefix, runId] = term.match(/^(of )?run (\d+)$/) ?? [];
+  if (runId) {
+    return fieldTexts.includes(`${parentPrefix ? "parent" : "run"}=${runId}`) || valueTexts.some(containsTerm);
+  }
   if (!term.includes("=")) {
-    return shownTexts.some((text) => text.includes(term));
+    return [...valueTexts, ...labelTexts].some(containsTerm);
   }
   return term.endsWith("=")
     ? fieldTexts.some((text) => text.startsWith(term))

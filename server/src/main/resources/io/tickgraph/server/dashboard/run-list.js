@@ -11,6 +11,7 @@ import {
   formatProgress,
   formatTimeLeft,
   formatTitle,
+  formatVerifiedTick,
   listLabels,
 } from "./runs.js";
 import { fetchScenario, findScenario } from "./scenarios.js";
@@ -38,7 +39,11 @@ function createProgress(run) {
 
 function createListEntry(run) {
   const seconds = durationsByRunId.get(run.run_id)?.seconds;
-  const details = [...listLabels(run), seconds > 0 && `duration ${formatDuration(seconds)}`];
+  const details = [
+    ...listLabels(run),
+    seconds > 0 && `duration ${formatDuration(seconds)}`,
+    `verified tick ${formatVerifiedTick(run)}`,
+  ];
   const hasProgress = run.state !== "COMPLETED" && run.committed_tick >= 0;
   const title = createElement("span", "", createElement("b", "", `Run ${run.run_id}`), ` ${formatTitle(run)}`);
   const link = createElement(

@@ -5,6 +5,8 @@ import { formatCompact, formatCount, formatDuration, formatInteger, formatTime }
 import { findScenario, getScenarioName } from "./scenarios.js";
 
 const RATE_WINDOW_MILLIS = 30_000;
+/** So many commits are kept beyond the window. Fewer may all belong to one burst. */
+const MIN_COMMIT_COUNT = 5;
 const MIN_STALL_SECONDS = 3;
 const MIN_STALL_TICK_COUNT = 3;
 const NO_VALUE = "–";
@@ -40,17 +42,25 @@ export function recordCommits(runs) {
     if (commits.at(-1)?.tick !== run.committed_tick) {
       commits.push({ millis, tick: run.committed_tick });
     }
-    while (commits.length > 2 && millis - commits[0].millis > RATE_WINDOW_MILLIS) {
+    while (commits.length > MIN_COMMIT_COUNT && millis - commits[0].millis > RATE_WINDOW_MILLIS) {
       commits.shift();
     }
   }
 }
 
-/** Returns 0 until two commits have been observed. */
+/**
+ * Returns 0 until enough commits have been observed. Ticks continue while commits are delayed, as without a quorum, so a
+ * rate from such a commit is too high. The result is therefore the lowest from any commit of the older half.
+ */
 function computeObservedRate(run) {
-  const [first, ...later] = commitsByRunId.get(run.run_id) ?? [];
-  const last = later.at(-1);
-  return last ? (1000 * (last.tick - first.tick)) / (last.millis - first.millis) : 0;
+  const commits = commitsByRunId.get(run.run_id) ?? [];
+  const last = commits.at(-1);
+  const hasSingleTicks = commits.length > 1 && last.tick - commits[0].tick < commits.length;
+  if (commits.length < MIN_COMMIT_COUNT && !hasSingleTicks) {
+    return 0;
+  }
+  const olderHalf = commits.slice(0, Math.ceil(commits.length / 2));
+  return Math.min(...olderHalf.map((first) => (1000 * (last.tick - first.tick)) / (last.millis - first.millis)));
 }
 
 /** Returns the time since the last observed commit if the next one is overdue, and otherwise 0. */
@@ -74,13 +84,22 @@ export function formatProgress(run) {
   return `${run.committed_tick < 0 ? NO_VALUE : formatInteger(run.committed_tick)} / ${formatInteger(run.final_tick)}`;
 }
 
-/** A run in any state can have suspect ticks, also after it has completed. */
+export function formatVerifiedTick(run) {
+  return run.verified_tick < 0 ? "none" : formatInteger(run.verified_tick);
+}
+
+function countUnverifiedTicks(run) {
+  return run.committed_tick - run.verified_tick;
+}
+
+/** A run in any state can have suspect or unverified ticks. "suspect" implies "unverified". */
 export function listStateLabels(run) {
-  return [run.state.toLowerCase(), ...(run.first_suspect_tick >= 0 ? ["suspect"] : [])];
+  const warning = run.first_suspect_tick >= 0 ? "suspect" : countUnverifiedTicks(run) > 0 && "unverified";
+  return [run.state.toLowerCase(), warning].filter(Boolean);
 }
 
 export function createStateBadges(run) {
-  return createElement("span", "", ...listStateLabels(run).flatMap((label) => [" ", createBadge(label)]));
+  return createElement("span", "badges", ...listStateLabels(run).flatMap((label) => [" ", createBadge(label)]));
 }
 
 export function formatTitle(run) {
@@ -115,6 +134,12 @@ function formatReplicas(run, shards, cluster) {
   return minCount < run.replica_count ? `${text} of ${run.replica_count}` : text;
 }
 
+function createLagNotes(run) {
+  const tickCount = countUnverifiedTicks(run);
+  const text = `${formatCount(tickCount, "tick")} unverified`;
+  return tickCount > 0 ? [" ", createElement("span", "badge unverified", text)] : [];
+}
+
 /** `lastTick` is undefined before tick 0. */
 export function renderRunSummary(run, lastTick, shards, cluster) {
   const stallSeconds = computeStallSeconds(run);
@@ -131,6 +156,7 @@ export function renderRunSummary(run, lastTick, shards, cluster) {
     "Committed tick": formatProgress(run),
     "Time left": createEstimate(formatTimeLeft(run)),
     "Ticks per second": ticksPerSecond > 0 && createEstimate(formatCompact(ticksPerSecond)),
+    "Verified tick": createElement("span", "", formatVerifiedTick(run), ...createLagNotes(run)),
     "Signals in the last tick": lastTick && formatCompact(lastTick.signals_sent),
     "Shard takeovers": formatInteger(shards.reduce((sum, shard) => sum + shard.recovery_count, 0)),
   };

@@ -6,12 +6,12 @@ import { hasEnded } from "./runs.js";
 
 const HEADINGS = ["Worker", "Status", "Machine", "Cores", "Shards", "Replicas", "Shard memory", "Free disk"];
 
-function createCells(worker, status) {
+function createCells(worker, status, statusSuffix) {
   const { used_memory_bytes: usedBytes, memory_limit_bytes: limitBytes } = worker.capacity;
   const memoryText = `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}`;
   return [
     worker.name,
-    createBadge(status),
+    createElement("span", "", createBadge(status), statusSuffix || ""),
     worker.machine,
     worker.capacity.core_count,
     worker.shard_count,
@@ -29,7 +29,7 @@ function listUnreachableCoordinators(cluster) {
 /** States no total of workers, because a coordinator knows only those that have reported since its start. */
 export function renderCluster(cluster, runs) {
   const rows = [
-    ...cluster.unreachable_workers.map((worker) => createCells(worker, "unreachable")),
+    ...cluster.unreachable_workers.map((worker) => createCells(worker, worker.drained ? "drained" : "unreachable", worker.drained && " unreachable")),
     ...cluster.workers.map((worker) => createCells(worker, worker.drained ? "drained" : "live")),
   ];
   renderInto("workers", createTable(HEADINGS, rows));

@@ -67,7 +67,7 @@ class RunEstimateTest {
     void estimatesLoggedBytesWithinFactorOfTwo(String model) throws IOException {
         RunSpec spec = createSpec(model, 500);
         ShardProgram program = new ShardedEngine().loadProgram(spec.scenarioJson(), manifest.toJson(), new byte[0]);
-        long emptyRecordBytes = RunSpecs.computeEmptyRecordBytes(program.getGlobalPlan(), manifest.shardCount());
+        long emptyRecordBytes = RunSpecs.computeEmptyRecordBytes(program.getGlobalPlan());
         long actualBytes = 0;
         try (Arena arena = Arena.ofShared();
                 var run = new LocalRun(program, LocalRun.mapShardFiles(directory, manifest, arena), 1)) {

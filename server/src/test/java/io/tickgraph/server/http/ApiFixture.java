@@ -11,6 +11,7 @@ import io.tickgraph.protocol.coordinator.CoordinatorSettings;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.archive.TransferChannel;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
 import io.tickgraph.server.transport.NodeRuntime;
@@ -66,6 +67,7 @@ final class ApiFixture implements AutoCloseable {
                         hasStoppedNonVoter ? List.of(addresses.getFirst(), workerRuntime.getAddress()) : addresses,
                         1,
                         0,
+                        0,
                         0));
         coordinatorRuntime.start(coordinator);
         workerRuntime.start(new Worker(
@@ -88,7 +90,8 @@ final class ApiFixture implements AutoCloseable {
                 coordinatorRuntime,
                 coordinator,
                 engine,
-                Map.of());
+                Map.of(),
+                new TransferChannel(coordinatorRuntime, coordinatorRuntime::send));
     }
 
     MemoryCommitLog getCommitLog() {

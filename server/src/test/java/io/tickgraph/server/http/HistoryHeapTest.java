@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class HistoryHeapTest {
     private static final long SMALLEST_HEAP_BYTES = 2L << 30;
+    private static final long BYTES_PER_BLOB = 500;
 
     @Test
     void refusesRunsOnceFinishedOnesTakeHalfOfTheHeap() {
@@ -23,7 +24,10 @@ class HistoryHeapTest {
         assertThrows(ConflictResponse.class, () -> checkCapacity(1_000_000, 1));
         String message = assertThrows(ConflictResponse.class, () -> checkCapacity(10_000, 256))
                 .getMessage();
-        assertTrue(String.valueOf(message).contains("10000 finished runs and 2560000 stored files"), message);
+        assertTrue(
+                String.valueOf(message)
+                        .contains("10000 finished runs and the index of its stored files take about 1229 MiB"),
+                message);
     }
 
     private static void checkCapacity(int runCount, long shardCount) {
@@ -31,6 +35,7 @@ class HistoryHeapTest {
         idOffsets.set(0, runCount);
         var page =
                 new RunCatalog.Page(new BlobRef("0".repeat(64), 1), runCount, 1, Map.of("graph", idOffsets), Set.of());
-        HistoryHeap.checkCapacity(new RunCatalog(List.of(page), List.of()), runCount * shardCount, SMALLEST_HEAP_BYTES);
+        HistoryHeap.checkCapacity(
+                new RunCatalog(List.of(page), List.of()), runCount * shardCount * BYTES_PER_BLOB, SMALLEST_HEAP_BYTES);
     }
 }

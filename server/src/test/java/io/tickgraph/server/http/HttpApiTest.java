@@ -383,6 +383,21 @@ class HttpApiTest {
     }
 
     @Test
+    void reportsUnverifiedTicks() throws Exception {
+        String run = submitRun("unverified", LONG_RUN_OVERRIDE, "verify=sampled");
+        api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= 0);
+        var status = api.assertStatus(200, "POST", run + "/pause");
+        int tickCount = status.path("committed_tick").asInt() + 1;
+        String labels = "{run=\"" + status.path("run_id").asLong() + "\"} ";
+
+        assertEquals(tickCount, status.path("unverified_tick_count").asInt());
+        assertTrue(readMetrics().contains("tickgraph_run_verified_tick" + labels + "-1.0"));
+        assertTrue(readMetrics().contains("tickgraph_run_unverified_ticks" + labels + tickCount + ".0"));
+        api.assertStatus(200, "POST", run + "/cancel");
+        assertTrue(readMetrics().matches("(?s).*tickgraph_unverified_runs\\{state=\"CANCELLED\"} [1-9].*"));
+    }
+
+    @Test
     void ignoresDelayedResumptionAfterLaterPause() throws Exception {
         String run = submitRun("paused", LONG_RUN_OVERRIDE);
         api.assertStatus(200, "POST", run + "/pause");

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
@@ -16,7 +17,9 @@ import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.TickSummary;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -194,6 +198,34 @@ class StoredDataRoutesTest {
         assertHasAllRows(readOutputsAndDeleteRun(runId));
     }
 
+    @ParameterizedTest(name = "isPreempted={0}")
+    @ValueSource(booleans = {false, true})
+    void verifiesDeferredTicksOfARunWithoutExecutorsOnRequest(boolean isPreempted) throws Exception {
+        var event = new RunEvent(0, RunEvent.Type.PREEMPTION, -1, LAST_TICK, LAST_TICK, "", "");
+        long runId = storeRun(
+                UnaryOperator.identity(),
+                true,
+                id -> isPreempted
+                        ? new Command.Batch(List.of(
+                                new Command.SetPaused(id, true),
+                                new Command.SetSuspension(id, 0, Lifecycle.Suspension.EXECUTORS, event)))
+                        : new Command.UpdateRun(id, 0, 2, List.of(new RunChange.Fail("failed"))));
+        String run = "/api/v1/runs/" + runId;
+        String verification = run + "/verification/" + (LAST_TICK - 1);
+        assertEquals(-1, api.assertStatus(200, "GET", run).path("verified_tick").asInt());
+        assertEquals(
+                "The ticks from 0 on await their second execution",
+                api.assertStatus(200, "POST", verification).path("reason").asText());
+
+        JsonNode status = api.waitUntil(
+                "POST", verification, value -> value.path("reason").asText().isEmpty());
+        assertEquals(LAST_TICK - 1, status.path("settled_tick").asInt());
+        assertEquals(
+                LAST_TICK - 1,
+                api.assertStatus(200, "GET", run).path("verified_tick").asInt());
+        api.assertStatus(204, "DELETE", run);
+    }
+
     @Test
     void recomputesUnsealedRowsOfAFailedRun() throws Exception {
         long runId = storeRunWithoutLastParts(UnaryOperator.identity(), new RunChange.Fail("failed"));
@@ -305,6 +337,12 @@ class StoredDataRoutesTest {
     /** Stores the first ticks of a run as format version 3 could leave it: without a snapshot, and without parts after tick 5. */
     private static long storeRunWithoutLastParts(UnaryOperator<String> changeScenario, RunChange... lastChanges)
             throws Exception {
+        return storeRun(changeScenario, false, runId -> new Command.UpdateRun(runId, 0, 2, List.of(lastChanges)));
+    }
+
+    private static long storeRun(
+            UnaryOperator<String> changeScenario, boolean isDeferred, LongFunction<Command> createLastCommand)
+            throws Exception {
         long sourceId = submitRun(8, EPIDEMIC_SCENARIO);
         String run = "/api/v1/runs/" + sourceId;
         api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= LAST_TICK);
@@ -327,25 +365,33 @@ class StoredDataRoutesTest {
                 .getSpec();
         var spec = new RunSpec(
                 source.graphId(),
-                changeScenario.apply(source.scenarioJson().replace("\"format_version\":4", "\"format_version\":3")),
+                changeScenario.apply(
+                        source.scenarioJson().replaceFirst("\"format_version\":\\d+", "\"format_version\":3")),
                 Optional.empty(),
                 source.globalPlan(),
                 LAST_TICK,
                 List.of(),
-                false,
+                VerificationPolicy.SAMPLED,
                 source.stateBytes(),
                 source.memoryBytes(),
                 Optional.empty());
-        var changes = new ArrayList<RunChange>(List.of(
+        List<Frontier.Shard> shards =
+                Frontier.createInitial(spec.getShardCount(), new long[0]).shards();
+        List<RunChange> changes = List.of(
                 new RunChange.Commit(
-                        ticks, new Frontier(LAST_TICK, new long[0], List.of(), 0, 0, LAST_TICK), TickTimings.ZERO),
-                new RunChange.SealOutputs(0, 5, List.of(ApiJson.MAPPER.treeToValue(part, BlobRef.class)))));
-        changes.addAll(List.of(lastChanges));
+                        ticks,
+                        new Frontier(LAST_TICK, new long[0], shards, 0, 0, LAST_TICK),
+                        TickTimings.ZERO,
+                        Optional.empty(),
+                        0,
+                        isDeferred),
+                new RunChange.SealOutputs(0, 5, List.of(ApiJson.MAPPER.treeToValue(part, BlobRef.class))));
         long runId = api.getCommitLog().getLocalState().nextRunId();
         applyCommand(new Command.Batch(List.of(
                 new Command.SubmitRun("copy-" + runId, 0, spec, 1, Optional.empty()),
                 new Command.AdmitRun(runId, List.of()),
                 new Command.UpdateRun(runId, 0, 1, changes),
+                createLastCommand.apply(runId),
                 new Command.DeleteRun(sourceId))));
         return runId;
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.RunSpec;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,15 @@ class StoredForksTest {
                 .toJson()
                 .replaceFirst("\"format_version\":\\d+", "\"format_version\":" + version);
         return new RunSpec(
-                "graph", json, Optional.empty(), new byte[0], 20, List.of(), false, new long[1], new long[1], origin);
+                "graph",
+                json,
+                Optional.empty(),
+                new byte[0],
+                20,
+                List.of(),
+                VerificationPolicy.SAMPLED,
+                new long[1],
+                new long[1],
+                origin);
     }
 }

@@ -5,11 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeCheckTest {
@@ -56,29 +58,54 @@ class UpgradeCheckTest {
     @Test
     void refusesRunWithCorrectedRuleUntilItsRowsAreSealed() throws IOException {
         commitTickWithRows(CORRECTED_SETTING);
-        var error = assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state));
+        var error = assertThrows(InvalidInputException.class, this::checkRows);
         assertTrue(error.toString().contains("output rows of the runs [1]"), error::toString);
 
         applyChange(new RunChange.SealOutputs(0, 0, List.of()));
-        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
+        assertDoesNotThrow(this::checkRows);
     }
 
     @Test
     void acceptsUnsealedRowsOfRunThatCanContinue() throws IOException {
         commitTickWithRows("");
-        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
+        assertDoesNotThrow(this::checkRows);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void refusesUnsealedRowsOfAJarWithoutReadingIt(int formatVersion) throws IOException {
+    @CsvSource({"1, SAMPLED", "2, SAMPLED", "3, SAMPLED", "3, JAR_TWO_PROCESSES", "4, SAMPLED"})
+    void refusesUnsealedRowsOfAJarWithoutReadingIt(int formatVersion, VerificationPolicy policy) throws IOException {
+        commitJarTickWithRows(formatVersion, policy);
+        assertThrows(InvalidInputException.class, this::checkRows);
+        applyChange(new RunChange.SealOutputs(0, 0, List.of()));
+        assertDoesNotThrow(this::checkRows);
+    }
+
+    @Test
+    void acceptsUnsealedRowsOfAJarThatTwoProcessesHaveReproduced() throws IOException {
+        commitJarTickWithRows(4, VerificationPolicy.JAR_TWO_PROCESSES);
+        assertDoesNotThrow(this::checkRows);
+    }
+
+    /** Its replicas are discarded, so it starts again from that snapshot. */
+    @Test
+    void refusesRunningForkThatHasLostItsFirstSnapshot() throws IOException {
+        completeRun(CORRECTED_SETTING);
+        RunSpec spec = state.findRun(1).orElseThrow().getSpec();
+        applyCommand(new Command.SubmitRun("fork", 0, spec, 1, Optional.of(new Command.ForkPoint(1, 10))));
+        applyCommand(new Command.AdmitRun(2, List.of()));
+        applyCommand(new Command.DeleteRun(1));
+        assertDoesNotThrow(this::checkSnapshots);
+
+        Files.delete(getSnapshotFile());
+
+        var error = assertThrows(InvalidInputException.class, this::checkSnapshots);
+        assertTrue(error.toString().contains("snapshots {2=[10]}"), error::toString);
+    }
+
+    private void commitJarTickWithRows(int formatVersion, VerificationPolicy policy) throws IOException {
         String sha256 = "0".repeat(64);
         commitTickWithRows("""
-                {"format_version":%d,"seed":1,"ticks":10,"model":{"name":"decay","jar_sha256":"%s"}}""".formatted(formatVersion, sha256), Optional.of(new BlobRef(sha256, 1)));
-        assertThrows(InvalidInputException.class, () -> UpgradeCheck.checkState(state));
-
-        applyChange(new RunChange.SealOutputs(0, 0, List.of()));
-        assertDoesNotThrow(() -> UpgradeCheck.checkState(state));
+                {"format_version":%d,"seed":1,"ticks":10,"model":{"name":"decay","jar_sha256":"%s"}}""".formatted(formatVersion, sha256), Optional.of(new BlobRef(sha256, 1)), policy);
     }
 
     @Test
@@ -139,6 +166,10 @@ class UpgradeCheckTest {
         assertRefusesFinalSnapshot();
     }
 
+    private void checkRows() {
+        UpgradeCheck.checkState(state, _ -> true);
+    }
+
     private void checkSnapshots() {
         List<Path> dataDirectories = List.of(directory.resolve("worker-1"), directory.resolve("worker-2"));
         UpgradeCheck.checkSnapshots(state, directory, blob -> UpgradeCheck.hasCopy(blob, dataDirectories));
@@ -177,16 +208,17 @@ class UpgradeCheckTest {
         applyChange(new RunChange.SealOutputs(0, 10, List.of()));
         Files.createDirectories(getSnapshotFile().getParent());
         Files.createFile(getSnapshotFile());
-        applyChange(new RunChange.AddSnapshot(new Archive.Snapshot(frontier, List.of(SNAPSHOT_BLOB))));
+        applyChange(new RunChange.AddSnapshot(new Artifacts.Snapshot(frontier, List.of(SNAPSHOT_BLOB))));
         applyChange(new RunChange.Complete());
         applyChange(new RunChange.Retire());
     }
 
     private void commitTickWithRows(String isolationSetting) throws IOException {
-        commitTickWithRows(SCENARIO.replace("%s", isolationSetting), Optional.empty());
+        commitTickWithRows(SCENARIO.replace("%s", isolationSetting), Optional.empty(), VerificationPolicy.SAMPLED);
     }
 
-    private void commitTickWithRows(String scenarioJson, Optional<BlobRef> modelJar) throws IOException {
+    private void commitTickWithRows(String scenarioJson, Optional<BlobRef> modelJar, VerificationPolicy policy)
+            throws IOException {
         Path graphDirectory = directory.resolve("graph");
         new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 1000, 1, 1)).writeGraph(graphDirectory);
         GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(graphDirectory));
@@ -197,7 +229,7 @@ class UpgradeCheckTest {
                 new byte[0],
                 10,
                 List.of(),
-                false,
+                policy,
                 new long[1],
                 new long[1],
                 Optional.empty());
@@ -215,6 +247,6 @@ class UpgradeCheckTest {
     }
 
     private void applyCommand(Command command) {
-        state = new ClusterStateMachine().apply(state, new Command.FromVersionTwo(command));
+        state = new ClusterStateMachine().apply(state, new Command.FromVersion(2, command));
     }
 }

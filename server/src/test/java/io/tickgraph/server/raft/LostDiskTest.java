@@ -135,7 +135,7 @@ class LostDiskTest {
         }
     }
 
-    /** Expected to fail: see journal/bug-known-k1-two-outdated-coordinators.md. */
+    /** Expected to fail: see journal/bugs/known-k1-two-outdated-coordinators.md. */
     @Test
     void outdatedVotersWithoutAWitnessLoseNoCommit() throws Exception {
         try (var cluster = createClusterWithLaggingC()) {

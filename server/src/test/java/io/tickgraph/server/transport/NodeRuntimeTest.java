@@ -58,9 +58,9 @@ class NodeRuntimeTest {
         }
     }
 
-    /** A task that waits for the heap of an earlier one would deadlock if it delayed that task's callback. */
+    /** A task that waits for the heap of an earlier one would deadlock if that task's callback waited for its end. */
     @Test
-    void ordersAllTickTasksOfOneCallbackAndDeliversEachResultAtOnce() throws Exception {
+    void ordersAllTickTasksOfOneCallbackAndDeliversResultWhileNextTaskBlocks() throws Exception {
         try (var node = new RecordingNode(false)) {
             BlockingQueue<Object> results = new LinkedBlockingQueue<>();
             var longResult = new CompletableFuture<String>();

@@ -3,25 +3,24 @@ package io.tickgraph.simulation.trace;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 
 /**
  * What a run asked of its workers and what they could do, apart from the placement that it happened to have.
  *
  * @param holderNames for each shard, the workers that have its graph file at the start
+ * @param pauseIntervalTicks if positive, a worker with primaries pauses this often, in addition to the absences in {@code ticks}
  */
 record LoadHistory(
         List<ShardSize> sizes,
         List<List<String>> holderNames,
         SequencedMap<String, Integer> coreCounts,
-        List<Tick> ticks) {
+        List<Tick> ticks,
+        int pauseIntervalTicks) {
     /** A worker without primaries is assumed to repeat the speeds that it had this many ticks earlier. */
     private static final int REPETITION_TICK_COUNT = 200;
 
@@ -30,7 +29,7 @@ record LoadHistory(
      *
      * @param shardNanos the execution time of each shard at a slowness of 1
      */
-    record Tick(double[] shardNanos, double[] slownesses, BitSet absentWorkers) {}
+    record Tick(double[] shardNanos, double[] slownesses, long[] latenessNanos, BitSet absentWorkers) {}
 
     static LoadHistory extractFrom(Trace trace) {
         var sizes = new TreeMap<Integer, ShardSize>();
@@ -44,6 +43,8 @@ record LoadHistory(
         }
         List<String> names = List.copyOf(trace.getCoreCounts().keySet());
         var changes = new ArrayDeque<>(trace.selectLines("worker"));
+        var samples = new ArrayDeque<>(trace.selectLines("lateness"));
+        var latenessNanos = new long[names.size()];
         var absentWorkers = new BitSet();
         var ticks = new ArrayList<Tick>();
         for (List<Trace.Line> reports : trace.groupReportsByTick().values()) {
@@ -51,6 +52,12 @@ record LoadHistory(
                     && changes.getFirst().epochMicros() <= reports.getLast().epochMicros()) {
                 String[] fields = changes.removeFirst().fields();
                 absentWorkers.set(names.indexOf(fields[0]), !Boolean.parseBoolean(fields[2]));
+            }
+            while (!samples.isEmpty()
+                    && samples.getFirst().epochMicros() <= reports.getLast().epochMicros()) {
+                samples.removeFirst()
+                        .splitFields(0, 2)
+                        .forEach(parts -> latenessNanos[names.indexOf(parts[1])] = 1000 * Long.parseLong(parts[0]));
             }
             double[] slownesses = ticks.isEmpty()
                     ? DoubleStream.generate(() -> 1).limit(names.size()).toArray()
@@ -67,60 +74,10 @@ record LoadHistory(
                 report.getShardTimes()
                         .forEach(time -> shardNanos[time.shard()] = time.getBusyMillis() * 1e6 / slowness);
             }
-            ticks.add(new Tick(shardNanos, slownesses, (BitSet) absentWorkers.clone()));
+            ticks.add(new Tick(shardNanos, slownesses, latenessNanos.clone(), (BitSet) absentWorkers.clone()));
         }
         return new LoadHistory(
-                List.copyOf(sizes.values()), List.copyOf(holderNames.values()), trace.getCoreCounts(), ticks);
-    }
-
-    /**
-     * Imitates the main job: 256 uneven shards, and 32 workers of 2 cores whose speeds differ twofold and drift. Every 300
-     * ticks a worker pauses for 2,000, unless four are paused.
-     */
-    static LoadHistory generateMainJob(long seed, int tickCount) {
-        var random = new SplittableRandom(seed);
-        var coreCounts = new TreeMap<String, Integer>();
-        IntStream.range(0, 32).forEach(worker -> coreCounts.put("worker-" + worker, 2));
-        List<String> names = List.copyOf(coreCounts.keySet());
-        double[] shardNanos = random.doubles(256, 1.2e6, 2.8e6).toArray();
-        double[] baseSlownesses = random.doubles(names.size(), -0.5, 0.5)
-                .map(exponent -> StrictMath.pow(2, exponent))
-                .toArray();
-        var drifts = new double[names.size()];
-        var returnTicks = new int[names.size()];
-        var ticks = new ArrayList<Tick>();
-        for (int tick = 0; tick < tickCount; tick++) {
-            var absentWorkers = new BitSet();
-            var slownesses = new double[names.size()];
-            for (int worker = 0; worker < names.size(); worker++) {
-                absentWorkers.set(worker, tick < returnTicks[worker]);
-                drifts[worker] = 0.9995 * drifts[worker] + 0.003 * random.nextGaussian();
-                slownesses[worker] =
-                        baseSlownesses[worker] * StrictMath.exp(drifts[worker] + 0.12 * random.nextGaussian());
-            }
-            if (tick % 300 == 299 && absentWorkers.cardinality() < 4) {
-                returnTicks[
-                                random.ints(0, names.size())
-                                        .filter(worker -> !absentWorkers.get(worker))
-                                        .findFirst()
-                                        .orElseThrow()] =
-                        tick + 2000;
-            }
-            ticks.add(new Tick(shardNanos, slownesses, absentWorkers));
-        }
-        return new LoadHistory(
-                Arrays.stream(shardNanos)
-                        .mapToObj(nanos -> createSize((long) (14 * nanos), 2 << 20))
-                        .toList(),
-                Arrays.stream(shardNanos)
-                        .mapToObj(_ -> random.ints(0, names.size())
-                                .distinct()
-                                .limit(3)
-                                .mapToObj(names::get)
-                                .toList())
-                        .toList(),
-                coreCounts,
-                ticks);
+                List.copyOf(sizes.values()), List.copyOf(holderNames.values()), trace.getCoreCounts(), ticks, 0);
     }
 
     private static double computeRate(List<Trace.ShardTime> times) {
@@ -131,7 +88,7 @@ record LoadHistory(
                 / (double) times.stream().mapToLong(Trace.ShardTime::workUnits).sum();
     }
 
-    private static ShardSize createSize(long topologyBytes, long stateBytes) {
+    static ShardSize createSize(long topologyBytes, long stateBytes) {
         return new ShardSize(topologyBytes, stateBytes, topologyBytes + stateBytes, 2 * stateBytes, false);
     }
 }

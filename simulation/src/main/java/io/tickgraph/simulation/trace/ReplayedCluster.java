@@ -2,6 +2,7 @@ package io.tickgraph.simulation.trace;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.placement.ClusterView;
@@ -20,7 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A model of workers with ample memory and disk, whose replicas and executors become ready a while after their assignment. */
 final class ReplayedCluster {
@@ -30,7 +35,12 @@ final class ReplayedCluster {
     private static final long CATCH_UP_NANOS = 500 * MILLISECOND_NANOS;
     private static final long AMPLE_BYTES = 1L << 50;
 
+    private static final long PAUSE_NANOS = 30_000 * MILLISECOND_NANOS;
+    private static final int WORKERS_PER_PAUSE = 8;
+
     private final LoadHistory history;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<String, Long> resumeNanosByWorker = new HashMap<>();
     private final List<String> names;
     private final List<List<String>> holderNames;
     private final WorkerHealth[] healths;
@@ -54,14 +64,25 @@ final class ReplayedCluster {
     }
 
     /** Returns whether a worker's availability has changed. */
-    boolean updateHealths(int tick, long nowNanos) {
+    boolean updateHealths(Placement placement, int tick, long nowNanos) {
+        resumeNanosByWorker.values().removeIf(nanos -> nanos <= nowNanos);
+        if (history.pauseIntervalTicks() > 0
+                && (tick + 1) % history.pauseIntervalTicks() == 0
+                && resumeNanosByWorker.size() < names.size() / WORKERS_PER_PAUSE) {
+            resumeNanosByWorker.put(
+                    placement.getPrimaryName(random.nextInt(history.sizes().size())), nowNanos + PAUSE_NANOS);
+        }
         boolean hasChanged = false;
         for (int worker = 0; worker < healths.length; worker++) {
-            boolean isAbsent = history.ticks().get(tick).absentWorkers().get(worker);
+            boolean isAbsent = history.ticks().get(tick).absentWorkers().get(worker)
+                    || resumeNanosByWorker.containsKey(names.get(worker));
             if (isAbsent == healths[worker].isAvailable()) {
                 hasChanged = true;
                 healths[worker] = new WorkerHealth(
-                        isAbsent ? WorkerHealth.Liveness.FAILED : WorkerHealth.Liveness.RESPONSIVE, nowNanos, Set.of());
+                        isAbsent ? WorkerHealth.Liveness.FAILED : WorkerHealth.Liveness.RESPONSIVE,
+                        nowNanos,
+                        Set.of(),
+                        isAbsent ? OptionalLong.of(nowNanos) : healths[worker].lastOutageNanos());
             }
         }
         return hasChanged;
@@ -97,12 +118,16 @@ final class ReplayedCluster {
                 nowNanos,
                 versionNanos.size() - 1,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(Math.min(2, names.size()), false, false, Lifecycle.Suspension.NONE),
+                new ClusterView.Requirements(
+                        Math.min(2, names.size()), VerificationPolicy.PREFERRED, Lifecycle.Suspension.NONE),
                 history.sizes().stream()
                         .map(size -> new ClusterView.ShardView(size, tick - 1, tick - 1, tick - 1))
                         .toList(),
                 workers,
-                load,
+                load.withTimerLateness(IntStream.range(0, names.size())
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                names::get, worker -> history.ticks().get(tick).latenessNanos()[worker]))),
                 new ClusterView.Blobs(holderNames, false, Map.of()));
     }
 

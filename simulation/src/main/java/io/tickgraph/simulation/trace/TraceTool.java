@@ -3,6 +3,7 @@ package io.tickgraph.simulation.trace;
 import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.Optional;
 public final class TraceTool {
     private static final int SYNTHETIC_TICK_COUNT = 20_000;
 
+    private static final String RESULT_HEADER =
+            "ms_per_tick imbalance takeovers migrations handovers graph_copies state_copies mean_barrier max_barrier";
+
     private TraceTool() {}
 
     public static void main(String[] arguments) {
@@ -21,8 +25,7 @@ public final class TraceTool {
             switch (files.isEmpty() ? "" : arguments[0]) {
                 case "summary" -> System.out.print(TraceSummary.formatSummary(Trace.readLogs(files)));
                 case "replay" -> comparePolicies(LoadHistory.extractFrom(Trace.readLogs(files)));
-                case "synthetic" ->
-                    comparePolicies(LoadHistory.generateMainJob(Long.parseLong(arguments[1]), SYNTHETIC_TICK_COUNT));
+                case "synthetic" -> compareLoads(Long.parseLong(arguments[1]));
                 default -> exitWithError("Usage: simulation/trace summary LOG... | replay LOG... | synthetic SEED");
             }
         } catch (IOException | NumberFormatException exception) {
@@ -46,9 +49,33 @@ public final class TraceTool {
             policies.put("horizon x " + factor, Optional.of(scalePolicy(base, 1, factor, 1)));
             policies.put("handover cost x " + factor, Optional.of(scalePolicy(base, 1, 1, factor)));
         }
-        System.out.println("policy                 ms_per_tick imbalance takeovers migrations handovers graph_copies");
+        System.out.println("policy                 " + RESULT_HEADER);
         policies.entrySet().parallelStream()
                 .map(entry -> formatResult(entry.getKey(), PlacementReplay.replayHistory(history, entry.getValue())))
+                .forEachOrdered(System.out::println);
+    }
+
+    /** Replays light and heavy ticks on punctual and late machines, without and with pauses. */
+    private static void compareLoads(long seed) {
+        var loads = new ArrayList<SyntheticLoad>();
+        for (int pauseIntervalTicks : new int[] {0, 300}) {
+            for (double workMillis : new double[] {60, 150, 300, 700}) {
+                loads.add(new SyntheticLoad(workMillis, 0.05, pauseIntervalTicks));
+                loads.add(new SyntheticLoad(workMillis, 0.6, pauseIntervalTicks));
+            }
+        }
+        System.out.println("work lateness pauses   " + RESULT_HEADER);
+        loads.parallelStream()
+                .map(load -> formatResult(
+                        String.format(
+                                Locale.ROOT,
+                                "%4.0f %8.2f %6d",
+                                load.workMillis(),
+                                load.medianLatenessMillis(),
+                                load.pauseIntervalTicks()),
+                        PlacementReplay.replayHistory(
+                                load.generateHistory(seed, SYNTHETIC_TICK_COUNT),
+                                Optional.of(MigrationPolicy.DEFAULT))))
                 .forEachOrdered(System.out::println);
     }
 
@@ -65,13 +92,16 @@ public final class TraceTool {
     private static String formatResult(String label, PlacementReplay.Result result) {
         return String.format(
                 Locale.ROOT,
-                "%-22s %11.2f %9.3f %9d %10d %9d %12d",
+                "%-22s %11.2f %9.3f %9d %10d %9d %12d %12d %12.1f %11d",
                 label,
                 result.tickMillis(),
                 result.imbalance(),
                 result.takeoverCount(),
                 result.migrationCount(),
                 result.handoverCount(),
-                result.topologyCopyCount());
+                result.topologyCopyCount(),
+                result.stateCopyCount(),
+                result.barrierSizes().getAverage(),
+                result.barrierSizes().getMax());
     }
 }

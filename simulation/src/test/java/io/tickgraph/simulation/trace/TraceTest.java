@@ -50,12 +50,39 @@ class TraceTest {
 
     @Test
     void balancesMainJobWithFewMigrationsBeyondThoseToReturnedWorkers() {
-        LoadHistory history = LoadHistory.generateMainJob(1, 4500);
+        LoadHistory history = new SyntheticLoad(340, 0.4, 300).generateHistory(1, 4500);
 
         PlacementReplay.Result balanced = PlacementReplay.replayHistory(history, Optional.of(MigrationPolicy.DEFAULT));
         PlacementReplay.Result unbalanced = PlacementReplay.replayHistory(history, Optional.empty());
 
         assertTrue(balanced.tickMillis() < 0.92 * unbalanced.tickMillis(), balanced + " " + unbalanced);
         assertTrue(balanced.migrationCount() < 2 * balanced.takeoverCount(), balanced::toString);
+    }
+
+    @Test
+    void concentratesLightTicksOnceAndSettles() {
+        PlacementReplay.Result result = replayLoad(new SyntheticLoad(40, 0.1, 0));
+
+        assertTrue(result.barrierSizes().getAverage() < 20, result::toString);
+        assertTrue(result.migrationCount() < 400 && result.handoverCount() < 15, result::toString);
+    }
+
+    @Test
+    void keepsLightTicksSpreadWhileWorkersPauseOften() {
+        PlacementReplay.Result result = replayLoad(new SyntheticLoad(100, 0.4, 300));
+
+        assertTrue(result.barrierSizes().getMin() > 16, result::toString);
+    }
+
+    @Test
+    void emptiesLateWorkersOfHeavyTicks() {
+        PlacementReplay.Result result = replayLoad(new SyntheticLoad(500, 0.6, 0));
+
+        assertTrue(result.barrierSizes().getMin() > 16, result::toString);
+        assertTrue(result.barrierSizes().getAverage() < 30, result::toString);
+    }
+
+    private static PlacementReplay.Result replayLoad(SyntheticLoad load) {
+        return PlacementReplay.replayHistory(load.generateHistory(1, 6000), Optional.of(MigrationPolicy.DEFAULT));
     }
 }

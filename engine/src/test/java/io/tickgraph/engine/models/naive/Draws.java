@@ -24,6 +24,11 @@ record Draws(IntToLongFunction seedByTick) {
         return toUniform(mixKey(mixKey(deriveKey("stream:" + purpose, tick), (drawIndex << 32) + tick), person.id));
     }
 
+    /** Returns the bits for the episode of {@code person}, under the seed of {@code tick}. */
+    long drawForEpisode(String purpose, Person person, long drawIndex, int tick) {
+        return mixKey(mixKey(deriveKey("stream:" + purpose, tick), (drawIndex << 32) + person.episode), person.id);
+    }
+
     /** The value of a signal sent in {@code tick} follows the seed of its delivery. */
     double drawForEdge(String purpose, Contact contact, int tick) {
         long tickKey = mixKey(deriveKey("stream:" + purpose, tick + 1), ((long) contact.parallelIndex() << 32) + tick);

@@ -7,7 +7,14 @@ record NaiveProgression(JsonNode model, Draws draws) {
     void enterState(Person person, String state, int tick) {
         person.state = state;
         person.exitTick = -1;
-        double quantile = draws.drawUniform("branch", person, tick);
+        int stateIndex = Keys.listElements(model.get("states")).stream()
+                .map(JsonNode::asText)
+                .toList()
+                .indexOf(state);
+        person.episode += stateIndex <= person.stateIndex ? 1 : 0;
+        person.stateIndex = stateIndex;
+        person.entryTick = tick;
+        double quantile = drawUniform("branch", person, tick);
         var variants = new NaiveVariants(model);
         double severity = variants.getProperty(person.variant, "severity")
                 * (1 - variants.computeProtection(person, "severe_protection", person.variant, tick));
@@ -21,9 +28,15 @@ record NaiveProgression(JsonNode model, Draws draws) {
         }
         if (selected != null) {
             person.nextState = selected.get("to").asText();
-            person.exitTick = tick
-                    + computeDwell(person.selectValue(selected.get("dwell")), draws.drawUniform("dwell", person, tick));
+            person.exitTick =
+                    tick + computeDwell(person.selectValue(selected.get("dwell")), drawUniform("dwell", person, tick));
         }
+    }
+
+    private double drawUniform(String purpose, Person person, int tick) {
+        return NaiveTransmission.usesEvents(model)
+                ? Draws.toUniform(draws.drawForEpisode(purpose, person, person.stateIndex + 1L, tick))
+                : draws.drawUniform(purpose, person, tick);
     }
 
     static int computeDwell(JsonNode dwell, double quantile) {

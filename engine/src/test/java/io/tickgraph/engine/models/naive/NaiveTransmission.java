@@ -2,6 +2,7 @@ package io.tickgraph.engine.models.naive;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ final class NaiveTransmission {
 
     private record Outcome(String state, double hazard) {}
 
-    private record Signal(long senderId, String variant, List<Outcome> outcomes) {
+    private record Signal(long senderId, String variant, List<Outcome> outcomes, double threshold) {
         double sumHazards() {
             return outcomes.stream().mapToDouble(Outcome::hazard).sum();
         }
@@ -30,6 +31,10 @@ final class NaiveTransmission {
         this.model = model;
         this.draws = draws;
         this.interventions = interventions;
+    }
+
+    static boolean usesEvents(JsonNode model) {
+        return model.path("transmission_method").asText().equals("event");
     }
 
     /** Returns the product of weight, layer factor, schedules and closures. */
@@ -55,8 +60,13 @@ final class NaiveTransmission {
     /** {@code contacts} ascend by sender. */
     void sendSignals(List<Contact> contacts, int tick) {
         signalsByRecipient.clear();
-        for (Contact contact : contacts) {
+        var edgeCounts = new HashMap<Person, Integer>();
+        for (Contact contact : contacts.stream()
+                .sorted(Comparator.comparingLong(other -> other.recipient().id))
+                .toList()) {
+            Person sender = contact.sender();
             Person recipient = contact.recipient();
+            int edgeIndex = edgeCounts.merge(sender, 1, Integer::sum) - 1;
             var outcomes = new ArrayList<Outcome>();
             for (JsonNode target : model.get("states")) {
                 for (JsonNode entry : model.path("transmissions")) {
@@ -70,25 +80,38 @@ final class NaiveTransmission {
                     }
                 }
             }
+            double threshold = usesEvents(model) && !outcomes.isEmpty()
+                    ? new NaiveThresholds(draws).computeThreshold(sender, sender.stateIndex, edgeIndex, tick)
+                    : Double.POSITIVE_INFINITY;
             signalsByRecipient
                     .computeIfAbsent(recipient, _ -> new ArrayList<>())
-                    .add(new Signal(contact.sender().id, contact.sender().variant, outcomes));
+                    .add(new Signal(sender.id, sender.variant, outcomes, threshold));
         }
     }
 
     Optional<Infection> drawInfection(Person person, int tick) {
         List<Signal> signals = signalsByRecipient.getOrDefault(person, List.of());
-        if (draws.drawUniform("infection", person, tick)
-                >= 1
-                        - Math.exp(-signals.stream()
-                                .mapToDouble(Signal::sumHazards)
-                                .sum())) {
-            return Optional.empty();
-        }
-        Signal signal = Draws.selectByWeight(signals, Signal::sumHazards, draws.drawUniform("infector", person, tick));
-        Outcome outcome =
-                Draws.selectByWeight(signal.outcomes, Outcome::hazard, draws.drawUniform("outcome", person, tick));
-        return Optional.of(new Infection(signal.senderId, outcome.state, signal.variant));
+        return (usesEvents(model) ? findSuccessfulAttempt(signals) : drawSignal(signals, person, tick))
+                .map(signal -> new Infection(
+                        signal.senderId,
+                        Draws.selectByWeight(
+                                        signal.outcomes, Outcome::hazard, draws.drawUniform("outcome", person, tick))
+                                .state,
+                        signal.variant));
+    }
+
+    private static Optional<Signal> findSuccessfulAttempt(List<Signal> signals) {
+        return signals.stream()
+                .filter(signal -> signal.threshold < signal.sumHazards())
+                .min(Comparator.comparingDouble(signal -> signal.threshold / signal.sumHazards()));
+    }
+
+    private Optional<Signal> drawSignal(List<Signal> signals, Person person, int tick) {
+        double hazard = signals.stream().mapToDouble(Signal::sumHazards).sum();
+        return draws.drawUniform("infection", person, tick) >= 1 - Math.exp(-hazard)
+                ? Optional.empty()
+                : Optional.of(
+                        Draws.selectByWeight(signals, Signal::sumHazards, draws.drawUniform("infector", person, tick)));
     }
 
     private double computeMultiplier(Contact contact, int tick) {

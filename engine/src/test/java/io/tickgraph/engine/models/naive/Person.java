@@ -12,6 +12,9 @@ public final class Person {
     final Map<String, Object> attributes;
     String state = "";
     String nextState = "";
+    int stateIndex = -1;
+    int episode;
+    int entryTick;
     int exitTick;
     int isolatedUntil;
     double efficacy;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ public final class FailureDetector {
     /** Each false failure doubles the half-life up to this factor; see journal/false-failures.md. */
     private static final double MAX_HALF_LIFE_FACTOR = 16;
 
+    /** Of this many workers with primaries, one may answer late without raising the timeout of the others; see journal/reserves.md. */
+    private static final int WORKERS_PER_OUTLIER = 8;
+
     private final Environment environment;
     private final HealthTiming timing;
     private final long runId;
@@ -41,7 +45,7 @@ public final class FailureDetector {
     private boolean avoidsThrowingMachine = true;
     private int replicaCount;
     private double loadingTimeoutNanos;
-    private double longestResponseNanos;
+    private Set<String> primaryNames = Set.of();
     private double suspicionNanos;
     private double halfLifeFactor = 1;
     private long retransmissionNanos;
@@ -55,6 +59,9 @@ public final class FailureDetector {
 
         /** False until the first status of a connection, which also measures a start or a recovery from disk. */
         boolean isConnected;
+
+        /** The longest recent time that the worker took to answer, which decays. */
+        double longestResponseNanos;
 
         Entry(WorkerHealth health) {
             this.health = health;
@@ -93,6 +100,11 @@ public final class FailureDetector {
         return wasAvoided;
     }
 
+    /** Sets the workers that have primaries. The barrier waits for those, so the late answers of others do not delay their takeover. */
+    public void setPrimaryNames(Set<String> names) {
+        primaryNames = names;
+    }
+
     public WorkerHealth getHealth(String name) {
         return getEntry(name).health;
     }
@@ -101,8 +113,31 @@ public final class FailureDetector {
         return entries.values().stream().anyMatch(entry -> entry.health.isSuspect());
     }
 
-    /** Returns for how long a poll may be unanswered before its worker counts as failed. */
+    /** Returns for how long a poll may be unanswered before a worker without primaries counts as failed. */
     public long getTimeoutNanos() {
+        return computeTimeoutNanos(entries.values().stream()
+                .mapToDouble(entry -> entry.longestResponseNanos)
+                .reduce(0, Math::max));
+    }
+
+    /**
+     * Returns the timeout of each worker, by its name. That of a worker with primaries follows its own answers, and those of the
+     * other such workers except the latest few: one host's stall says nothing about the others, whereas overload affects many.
+     */
+    private ToLongFunction<String> computeWorkerTimeouts() {
+        double[] responseNanos = entries.entrySet().stream()
+                .filter(entry -> primaryNames.contains(entry.getKey()))
+                .mapToDouble(entry -> entry.getValue().longestResponseNanos)
+                .sorted()
+                .toArray();
+        int commonIndex = responseNanos.length - 1 - responseNanos.length / WORKERS_PER_OUTLIER;
+        long otherTimeoutNanos = getTimeoutNanos();
+        return name -> primaryNames.contains(name)
+                ? computeTimeoutNanos(Math.max(responseNanos[commonIndex], getEntry(name).longestResponseNanos))
+                : otherTimeoutNanos;
+    }
+
+    private long computeTimeoutNanos(double longestResponseNanos) {
         return Math.max(Math.clamp(retransmissionNanos, timing.minTimeoutNanos(), 2 * timing.maxResponseNanos()), (long)
                 Math.max(loadingTimeoutNanos, 2 * (longestResponseNanos + (double) timing.pollIntervalNanos())));
     }
@@ -124,11 +159,12 @@ public final class FailureDetector {
         lastCheckNanos += elapsedNanos;
         double decay = isLoading ? 1 : StrictMath.pow(0.5, (double) elapsedNanos / (double) timing.halfLifeNanos());
         loadingTimeoutNanos *= decay;
-        longestResponseNanos *= StrictMath.pow(decay, 1 / halfLifeFactor);
+        double responseDecay = StrictMath.pow(decay, 1 / halfLifeFactor);
+        entries.values().forEach(entry -> entry.longestResponseNanos *= responseDecay);
         halfLifeFactor = Math.max(1, halfLifeFactor * StrictMath.pow(decay, 1 / MAX_HALF_LIFE_FACTOR));
-        long timeoutNanos = getTimeoutNanos();
-        suspicionNanos =
-                Math.max((double) timing.minSuspicionNanos(), Math.min(suspicionNanos * decay, (double) timeoutNanos));
+        ToLongFunction<String> timeouts = computeWorkerTimeouts();
+        suspicionNanos = Math.max(
+                (double) timing.minSuspicionNanos(), Math.min(suspicionNanos * decay, (double) getTimeoutNanos()));
         for (Entry entry : entries.values()) {
             if (entry.unansweredNanos >= 0) {
                 // While this process is paused or busy, an answer may be waiting in its socket.
@@ -136,9 +172,9 @@ public final class FailureDetector {
                         elapsedNanos, 2 * environment.getSettings().run().stepIntervalNanos());
             }
         }
-        boolean mayBeCutOff = mayBeCutOff(timeoutNanos);
+        boolean mayBeCutOff = mayBeCutOff(timeouts);
         entries.forEach((name, entry) -> {
-            if (entry.unansweredNanos > timeoutNanos && entry.health.liveness() != Liveness.UNKNOWN) {
+            if (entry.unansweredNanos > timeouts.applyAsLong(name) && entry.health.liveness() != Liveness.UNKNOWN) {
                 setLiveness(name, Liveness.FAILED, "it is silent");
             } else if (entry.health.liveness() == Liveness.RESPONSIVE
                     && (mayBeCutOff
@@ -153,9 +189,10 @@ public final class FailureDetector {
      * Returns whether a worker has just timed out while no other answers. All are then suspect, however high that threshold has
      * grown, so that none takes over before it has answered again.
      */
-    private boolean mayBeCutOff(long timeoutNanos) {
-        return entries.values().stream()
-                        .anyMatch(entry -> entry.health.isAvailable() && entry.unansweredNanos > timeoutNanos)
+    private boolean mayBeCutOff(ToLongFunction<String> timeouts) {
+        return entries.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().health.isAvailable()
+                                && entry.getValue().unansweredNanos > timeouts.applyAsLong(entry.getKey()))
                 && entries.values().stream()
                         .allMatch(entry ->
                                 !entry.health.isAvailable() || entry.unansweredNanos >= timing.minSuspicionNanos());
@@ -247,10 +284,11 @@ public final class FailureDetector {
             loadingTimeoutNanos = 0;
         }
         if ((entry.isConnected || hasExecutor) && !isLongSilent(name)) {
-            if (entry.unansweredNanos > getTimeoutNanos()) {
+            if (entry.unansweredNanos > timing.minTimeoutNanos()
+                    && (entry.health.liveness() == Liveness.FAILED || entry.unansweredNanos > getTimeoutNanos())) {
                 halfLifeFactor = Math.min(2 * halfLifeFactor, MAX_HALF_LIFE_FACTOR);
             }
-            longestResponseNanos = Math.max(longestResponseNanos, (double) entry.unansweredNanos);
+            entry.longestResponseNanos = Math.max(entry.longestResponseNanos, (double) entry.unansweredNanos);
             if (entry.unansweredNanos >= (long) suspicionNanos) {
                 suspicionNanos *= SUSPICION_GROWTH;
             }

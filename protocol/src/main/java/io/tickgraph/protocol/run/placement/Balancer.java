@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run.placement;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
+import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ final class Balancer {
     private final Occupancy occupancy;
     private final MigrationPolicy policy;
     private final WorkerScore score;
+    private final LoadEstimate load;
     private final double costFactor;
     private final Map<String, Term> terms = new LinkedHashMap<>();
 
@@ -40,14 +42,17 @@ final class Balancer {
     /** The balancer tries its moves on an occupancy of its own. */
     Balancer(ClusterView view, Placement placement, MigrationPolicy policy) {
         this.view = view;
-        this.policy = policy;
         occupancy = new Occupancy(view, placement);
+        this.policy = occupancy.getGroups().isLargeRun() ? policy.scaleForLargeRun() : policy;
         score = new WorkerScore(view, occupancy);
+        load = occupancy.getGroups().isLargeRun()
+                ? occupancy.getGroups().getModel().addLatenessToSpeeds()
+                : view.load();
         view.getWorkers().forEach(this::updateTerm);
         double[] tickNanos = view.getWorkers().stream()
                 .filter(worker -> getTerm(worker).shards().length > 0)
-                .mapToDouble(worker ->
-                        view.load().estimateTickNanos(worker, getTerm(worker).shards(), -1, -1))
+                .mapToDouble(
+                        worker -> load.estimateTickNanos(worker, getTerm(worker).shards(), -1, -1))
                 .sorted()
                 .toArray();
         costFactor = Math.max(1, tickNanos[(tickNanos.length - 1) / 2] / NOMINAL_TICK_NANOS);
@@ -95,11 +100,11 @@ final class Balancer {
 
     private List<Move> listMoves() {
         List<WorkerState> leastBusy = view.getWorkers().stream()
-                .filter(Balancer::isTarget)
+                .filter(this::isTarget)
                 .sorted(Comparator.<WorkerState>comparingDouble(
                                 worker -> getTerm(worker).value())
                         .thenComparingDouble(
-                                worker -> view.load().getSpeed(worker.name()).slowness()))
+                                worker -> load.getSpeed(worker.name()).slowness()))
                 .limit(MAX_NEW_TARGET_COUNT)
                 .toList();
         var moves = new ArrayList<Move>();
@@ -127,8 +132,12 @@ final class Balancer {
     private Move createMove(int shard, WorkerState source, WorkerState target) {
         // A member fetches the state in any case, and a replay on an idle worker delays no tick.
         boolean isMember = occupancy.getMemberShards(target).contains(shard);
+        // In a concentrated run, the followers of the target's group need the shard too.
+        int copyCount = occupancy.getGroups().isConcentrated() ? Submission.FULL_REPLICA_COUNT : 1;
         double costNanos = costFactor * policy.moveCostNanos() * (isMember ? 1 : 2)
-                + (isMember && view.holdsTopology(target, shard) ? 0 : score.estimateTransferNanos(target, shard))
+                + (isMember && view.holdsTopology(target, shard)
+                        ? 0
+                        : copyCount * score.estimateTransferNanos(target, shard))
                 + (getTerm(target).shards().length == 0 && !view.getSize(shard).isHeavy()
                         ? 0
                         : policy.replayCostFraction() * score.estimateReplayNanos(target, shard));
@@ -151,7 +160,7 @@ final class Balancer {
 
     private long getImbalancedNanos(WorkerState worker) {
         return Math.min(
-                view.load().getSpeed(worker.name()).imbalancedNanos(),
+                load.getSpeed(worker.name()).imbalancedNanos(),
                 view.nowNanos() - worker.health().availabilityChangeNanos());
     }
 
@@ -163,8 +172,9 @@ final class Balancer {
                 .isEmpty();
     }
 
-    private static boolean isTarget(WorkerState worker) {
+    private boolean isTarget(WorkerState worker) {
         return worker.isInPool()
+                && occupancy.getGroups().acceptsPrimaries(worker)
                 && worker.health().isHealthy()
                 && !worker.health().isSuspect();
     }
@@ -190,7 +200,7 @@ final class Balancer {
     }
 
     private double computeValue(WorkerState worker, int[] shards, int addedShard, int removedShard) {
-        double tickMillis = view.load().estimateTickNanos(worker, shards, addedShard, removedShard) / MILLISECOND_NANOS;
+        double tickMillis = load.estimateTickNanos(worker, shards, addedShard, removedShard) / MILLISECOND_NANOS;
         double value = 1;
         for (int count = 0; count < policy.normExponent(); count++) {
             value *= tickMillis;

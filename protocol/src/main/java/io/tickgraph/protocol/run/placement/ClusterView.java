@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.placement;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
@@ -33,19 +34,11 @@ public record ClusterView(
      *
      * @param copyCount the replicas that a commit needs
      * @param replicaCount the replicas that the machines of the cluster can hold, reachable or not
-     * @param executesTwice whether every shard gets a standby where one fits
-     * @param prefersStandbys whether a shard without a standby commits after one execution
      */
     public record Requirements(
-            int copyCount,
-            int replicaCount,
-            boolean verifiesAll,
-            boolean executesTwice,
-            boolean prefersStandbys,
-            Lifecycle.Suspension suspension) {
-        public Requirements(
-                int copyCount, boolean verifiesAll, boolean executesTwice, Lifecycle.Suspension suspension) {
-            this(copyCount, Submission.FULL_REPLICA_COUNT, verifiesAll, executesTwice, false, suspension);
+            int copyCount, int replicaCount, VerificationPolicy policy, Lifecycle.Suspension suspension) {
+        public Requirements(int copyCount, VerificationPolicy policy, Lifecycle.Suspension suspension) {
+            this(copyCount, Submission.FULL_REPLICA_COUNT, policy, suspension);
         }
     }
 
@@ -69,7 +62,11 @@ public record ClusterView(
     }
 
     public WorkerState getWorker(ShardMember member) {
-        return Objects.requireNonNull(workersByName.get(member.workerName()));
+        return getWorker(member.workerName());
+    }
+
+    public WorkerState getWorker(String name) {
+        return Objects.requireNonNull(workersByName.get(name));
     }
 
     public WorkerHealth getHealth(ShardMember member) {

@@ -22,8 +22,10 @@ final class FollowerRule {
     private final ClusterView view;
     private final Occupancy occupancy;
     private final WorkerScore score;
+    private final StandbyBalance balance;
     private final Optional<Planner.Audit> audit;
     private final boolean preparesTakeovers;
+    private final boolean isEvacuating;
 
     /** Only a third machine can show which of two untrusted ones miscalculates, so they must not follow each other. */
     private final boolean hasTrustedWorker;
@@ -33,6 +35,10 @@ final class FollowerRule {
         this.occupancy = occupancy;
         this.audit = audit;
         score = new WorkerScore(view, occupancy);
+        balance = new StandbyBalance(view, occupancy);
+        isEvacuating = EvacuationMonitor.listEvacuees(view, occupancy.toPlacement()).stream()
+                .anyMatch(assignment ->
+                        SuccessionRule.findSuccessor(view, assignment).isPresent());
         preparesTakeovers = view.getWorkers().stream()
                         .filter(worker -> worker.health().isSuspect())
                         .count()
@@ -45,20 +51,22 @@ final class FollowerRule {
     Outcome assignFollowers(ShardAssignment previous, WorkerState primary) {
         int shard = previous.shard();
         Optional<ShardMember> successor = SuccessionRule.findSuccessor(view, previous);
-        boolean verifiesAll = view.requirements().verifiesAll();
-        boolean executesTwice = view.requirements().executesTwice();
-        boolean needsStandby = executesTwice || view.getSize(shard).isHeavy();
+        boolean requiresTwoMachines = view.requirements().policy().requiresTwoMachines();
+        boolean verifiesEveryTick = view.requirements().policy().verifiesEveryTick();
+        boolean needsStandby = verifiesEveryTick || view.getSize(shard).isHeavy();
         boolean needsCandidate = primary.health().isSuspect() && preparesTakeovers && successor.isEmpty();
         List<String> followerNames = List.of();
         if (needsStandby || needsCandidate) {
-            // The run waits for the replays of primaries, with which restoring a standby would compete.
+            // The run waits for the replays of primaries and of an evacuation, with which restoring a standby would
+            // compete.
             boolean mayStart =
                     successor.filter(member -> replacesStandby(member, primary)).isEmpty()
-                            && (executesTwice || !view.isRebuilding(primary, shard));
+                            && (verifiesEveryTick
+                                    || !(view.isRebuilding(primary, shard) || (needsStandby && isEvacuating)));
             followerNames = findRunningFollower(previous, primary, _ -> true)
                     .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty())
                     .stream()
-                    .flatMap(worker -> mayStart ? replaceSlowStandby(previous, primary, worker) : Stream.of(worker))
+                    .flatMap(worker -> mayStart ? replaceStandby(previous, primary, worker) : Stream.of(worker))
                     .map(WorkerState::name)
                     .toList();
         }
@@ -76,7 +84,7 @@ final class FollowerRule {
         }
         boolean isUntrusted =
                 primary.health().isUntrusted() && !view.hasReturnedWithin(primary, UNTRUSTED_STALL_DELAY_NANOS);
-        if (followerNames.isEmpty() && (verifiesAll || isUntrusted) && successor.isEmpty()) {
+        if (followerNames.isEmpty() && (requiresTwoMachines || isUntrusted) && successor.isEmpty()) {
             boolean hasMachine = assignment
                     .findMember(member -> canFollow(view.getWorker(member), primary))
                     .isPresent();
@@ -85,33 +93,75 @@ final class FollowerRule {
         return new Outcome(assignment);
     }
 
+    /**
+     * Stops optional executors on the machine of {@code target} until {@code shard} fits there. In a later plan that would be too
+     * late: the worker may have refused the successor by then, which abandons the migration.
+     */
+    static void yieldMemoryToShard(ClusterView view, Occupancy occupancy, WorkerState target, int shard) {
+        List<WorkerState> workers = view.getWorkers().stream()
+                .filter(worker -> worker.machine().equals(target.machine()))
+                .sorted(Comparator.comparing(worker -> !worker.name().equals(target.name())))
+                .toList();
+        for (WorkerState worker : workers) {
+            for (int other : List.copyOf(occupancy.getMemberShards(worker))) {
+                ShardAssignment assignment = occupancy.getAssignment(other);
+                if (assignment.findMemberOn(worker.name()).orElseThrow().role().isOptionalExecutor()
+                        && !occupancy.hasSpareMemory(target, shard)) {
+                    occupancy.setAssignment(assignment.withRole(worker.name(), ReplicaRole.STORAGE, view));
+                }
+            }
+        }
+    }
+
     /** A successor on the primary's machine verifies nothing. */
     private boolean replacesStandby(ShardMember successor, WorkerState primary) {
-        return !view.requirements().prefersStandbys()
+        return !view.requirements().policy().allowsDeferral()
                 || !view.getWorker(successor).machine().equals(primary.machine());
     }
 
-    /** A slow standby stays until its replacement has reached it, so that no tick is committed after one execution. */
-    private Stream<WorkerState> replaceSlowStandby(
-            ShardAssignment assignment, WorkerState primary, WorkerState standby) {
-        if (!view.requirements().prefersStandbys() || !isSlow(standby)) {
-            return Stream.of(standby);
-        }
+    /** A slow or misplaced standby stays until its replacement has reached it, so that no tick is committed after one execution. */
+    private Stream<WorkerState> replaceStandby(ShardAssignment assignment, WorkerState primary, WorkerState standby) {
         int shard = assignment.shard();
-        return findRunningFollower(assignment, primary, worker -> !isSlow(worker))
+        Optional<WorkerState> replacement = view.requirements().policy().allowsDeferral() && isSlow(standby)
+                ? findReplacement(
+                        assignment,
+                        primary,
+                        _ -> true,
+                        assignment.members().stream().map(view::getWorker))
+                : balance.findBetterWorkers(assignment, standby)
+                        // Commits wait for a standby that is catching up, and another worker would start from nothing.
+                        .filter(_ -> !view.isRebuilding(standby, shard))
+                        .flatMap(isBetter -> findReplacement(
+                                assignment,
+                                primary,
+                                isBetter,
+                                balance.streamPoolWorkers().filter(isBetter).filter(balance::hasCoreForReplay)));
+        return replacement
+                .map(worker -> worker.getReplica(shard).executorTick()
+                                >= standby.getReplica(shard).executorTick()
+                        ? Stream.of(worker)
+                        : Stream.of(standby, worker))
+                .orElseGet(() -> Stream.of(standby));
+    }
+
+    /** Returns a running follower that satisfies {@code isEligible}, or else the best of {@code newWorkers}. */
+    private Optional<WorkerState> findReplacement(
+            ShardAssignment assignment,
+            WorkerState primary,
+            Predicate<WorkerState> isEligible,
+            Stream<WorkerState> newWorkers) {
+        int shard = assignment.shard();
+        return findRunningFollower(assignment, primary, isEligible.and(worker -> !isSlow(worker)))
                 .or(() -> score.selectWorker(
-                        assignment.members().stream().map(view::getWorker),
+                        newWorkers,
                         shard,
                         ReplicaRole.STANDBY,
                         worker -> !isSlow(worker)
                                 && canFollow(worker, primary)
-                                && view.isInSync(worker, shard)
-                                && occupancy.hasSpareMemory(worker, shard)))
-                .map(replacement -> replacement.getReplica(shard).executorTick()
-                                >= standby.getReplica(shard).executorTick()
-                        ? Stream.of(replacement)
-                        : Stream.of(standby, replacement))
-                .orElseGet(() -> Stream.of(standby));
+                                && (assignment.findMemberOn(worker.name()).isPresent()
+                                        ? view.isInSync(worker, shard)
+                                        : occupancy.canStoreReplica(worker, shard))
+                                && occupancy.hasSpareMemory(worker, shard)));
     }
 
     private boolean isSlow(WorkerState worker) {
@@ -136,15 +186,42 @@ final class FollowerRule {
         return isAuditor ? ReplicaRole.AUDITOR : ReplicaRole.STORAGE;
     }
 
+    /** The standby stays, unless a reserve is current while the standby has no executor or shares its worker with primaries. */
     private Optional<WorkerState> findRunningFollower(
             ShardAssignment assignment, WorkerState primary, Predicate<WorkerState> isEligible) {
+        int shard = assignment.shard();
         return assignment.members().stream()
-                .filter(member -> member.role() == ReplicaRole.STANDBY || member.role() == ReplicaRole.CANDIDATE)
-                .map(view::getWorker)
-                .filter(isEligible)
-                .filter(worker -> canFollow(worker, primary) && !mustYieldMemory(worker, assignment.shard()))
-                .max(Comparator.comparingInt(
-                        worker -> worker.getReplica(assignment.shard()).executorTick()));
+                .filter(member -> isFollower(member) || isCurrentReserve(member, shard))
+                .filter(member -> {
+                    WorkerState worker = view.getWorker(member);
+                    return isEligible.test(worker) && canFollow(worker, primary) && !mustYieldMemory(worker, shard);
+                })
+                .max(Comparator.<ShardMember, Boolean>comparing(
+                                member -> getReplica(member, shard).hasExecutor())
+                        .thenComparing(member ->
+                                balance.isEnabled() || occupancy.getFutureShards(view.getWorker(member)).length == 0)
+                        .thenComparing(FollowerRule::isFollower)
+                        .thenComparingInt(member -> getReplica(member, shard).executorTick()))
+                .map(view::getWorker);
+    }
+
+    private static boolean isFollower(ShardMember member) {
+        return member.role() == ReplicaRole.STANDBY || member.role() == ReplicaRole.CANDIDATE;
+    }
+
+    /** {@link ReserveRule} has made the reserves storage members for this plan, but their executors are running. */
+    private boolean isCurrentReserve(ShardMember member, int shard) {
+        WorkerState worker = view.getWorker(member);
+        return member.role() == ReplicaRole.STORAGE
+                && view.requirements().policy().allowsDeferral()
+                && !worker.health().isSuspect()
+                && !isSlow(worker)
+                && !view.isRebuilding(worker, shard)
+                && occupancy.hasSpareMemory(worker, shard);
+    }
+
+    private WorkerState.ReplicaState getReplica(ShardMember member, int shard) {
+        return view.getWorker(member).getReplica(shard);
     }
 
     private Optional<WorkerState> selectFollower(ShardAssignment assignment, WorkerState primary, boolean isStandby) {
@@ -159,7 +236,7 @@ final class FollowerRule {
             workers = workers.filter(worker -> view.holdsState(worker, shard)
                     && view.holdsTopology(worker, shard)
                     && !worker.health().isSuspect());
-        } else if (view.requirements().verifiesAll() || !isExecutorExpectedBack) {
+        } else if (view.requirements().policy().requiresTwoMachines() || !isExecutorExpectedBack) {
             workers = Stream.concat(
                     workers,
                     view.getWorkers().stream().filter(worker -> worker.health().isHealthy()));
@@ -177,7 +254,7 @@ final class FollowerRule {
      */
     private boolean mustYieldMemory(WorkerState worker, int shard) {
         return !occupancy.hasSpareMemory(worker, shard)
-                && (view.requirements().prefersStandbys()
+                && (view.requirements().policy().allowsDeferral()
                         || !occupancy.hasSpareExecutorHeap(worker, shard)
                         || view.getWorkers().stream()
                                 .filter(sibling -> sibling.machine().equals(worker.machine()))
@@ -195,10 +272,14 @@ final class FollowerRule {
                 && !(hasTrustedWorker
                         && worker.health().isUntrusted()
                         && primary.health().isUntrusted())
-                && !(view.requirements().prefersStandbys() && worker.health().isAvoided())
-                && (view.requirements().verifiesAll()
-                        || !(worker.resources().isMemoryAwaited()
-                                || worker.resources().executorLimits().lacksSpillSpace()))
+                && !(view.requirements().policy().allowsDeferral()
+                        && worker.health().isAvoided())
+                && (view.requirements().policy().requiresTwoMachines() || acceptsOptionalExecutors(worker))
                 && !worker.machine().equals(primary.machine());
+    }
+
+    static boolean acceptsOptionalExecutors(WorkerState worker) {
+        return !worker.resources().isMemoryAwaited()
+                && !worker.resources().executorLimits().lacksSpillSpace();
     }
 }

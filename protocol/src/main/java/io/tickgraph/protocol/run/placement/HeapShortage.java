@@ -34,8 +34,8 @@ public final class HeapShortage {
     }
 
     private static Optional<String> describeExecutors(ClusterView view, List<WorkerState.Resources> workers) {
-        long requiredCount =
-                (long) view.shards().size() * (view.requirements().verifiesAll() && workers.size() > 1 ? 2 : 1);
+        long requiredCount = (long) view.shards().size()
+                * (view.requirements().policy().requiresTwoMachines() && workers.size() > 1 ? 2 : 1);
         // A worker has at most one executor of a shard.
         long possibleCount = workers.stream()
                 .mapToLong(worker ->

@@ -13,6 +13,8 @@ import java.util.Set;
  * @param fixedNanos the part of a tick that no placement changes: the transit of releases, reports and frames
  * @param exchangeNanos the CPU time of a tick's frames on a worker of the median speed
  * @param slowStandbyNames the workers that {@link StandbyMonitor} has found to be slow
+ * @param measuredNanos for how long ticks of compiled code have been measured
+ * @param timerLatenessNanos by worker, the mean delay of its timers
  */
 public record LoadEstimate(
         double[] shardNanos,
@@ -20,7 +22,9 @@ public record LoadEstimate(
         Map<String, Speed> speeds,
         double fixedNanos,
         double exchangeNanos,
-        Set<String> slowStandbyNames) {
+        Set<String> slowStandbyNames,
+        long measuredNanos,
+        Map<String, Long> timerLatenessNanos) {
     /** Commits wait for a standby, so it leaves a worker whose execution time exceeds the others' by this factor. */
     static final double MAX_STANDBY_SLOWNESS = 3;
 
@@ -43,11 +47,35 @@ public record LoadEstimate(
 
     public LoadEstimate(
             double[] shardNanos, long[] heapBytes, Map<String, Speed> speeds, double fixedNanos, double exchangeNanos) {
-        this(shardNanos, heapBytes, speeds, fixedNanos, exchangeNanos, Set.of());
+        this(shardNanos, heapBytes, speeds, fixedNanos, exchangeNanos, Set.of(), 0, Map.of());
     }
 
     public LoadEstimate withSlowStandbys(Set<String> workerNames) {
-        return new LoadEstimate(shardNanos, heapBytes, speeds, fixedNanos, exchangeNanos, workerNames);
+        return new LoadEstimate(
+                shardNanos,
+                heapBytes,
+                speeds,
+                fixedNanos,
+                exchangeNanos,
+                workerNames,
+                measuredNanos,
+                timerLatenessNanos);
+    }
+
+    public LoadEstimate withTimerLateness(Map<String, Long> nanosByWorker) {
+        return new LoadEstimate(
+                shardNanos,
+                heapBytes,
+                speeds,
+                fixedNanos,
+                exchangeNanos,
+                slowStandbyNames,
+                measuredNanos,
+                nanosByWorker);
+    }
+
+    public double getTimerLatenessNanos(String workerName) {
+        return (double) timerLatenessNanos.getOrDefault(workerName, 0L);
     }
 
     boolean isTooSlowForStandbys(String workerName) {
@@ -66,7 +94,19 @@ public record LoadEstimate(
     LoadEstimate withoutSpeed(String workerName) {
         var remainingSpeeds = new HashMap<>(speeds);
         remainingSpeeds.remove(workerName);
-        return new LoadEstimate(shardNanos, heapBytes, remainingSpeeds, fixedNanos, exchangeNanos, slowStandbyNames);
+        return withSpeeds(remainingSpeeds, fixedNanos);
+    }
+
+    LoadEstimate withSpeeds(Map<String, Speed> newSpeeds, double newFixedNanos) {
+        return new LoadEstimate(
+                shardNanos,
+                heapBytes,
+                newSpeeds,
+                newFixedNanos,
+                exchangeNanos,
+                slowStandbyNames,
+                measuredNanos,
+                timerLatenessNanos);
     }
 
     Speed getSpeed(String workerName) {

@@ -27,6 +27,11 @@ public final class LoadMonitor {
     /** The durations of the first ticks measure the JIT compiler and page faults. */
     private static final int LAST_WARM_UP_TICK = 3;
 
+    /** Until either limit, a new JVM may execute ten times slower. The means then start again. */
+    private static final int COLD_TICK_COUNT = 100;
+
+    private static final long MAX_COLD_NANOS = 20 * SECOND_NANOS;
+
     private static final double HALF_LIFE_NANOS = 8.0 * SECOND_NANOS;
 
     /** The speed of a worker without primaries cannot be measured, so it is forgotten slowly. */
@@ -35,7 +40,7 @@ public final class LoadMonitor {
     /** A worker's measured speed counts fully only well beyond this much execution time; less is mostly noise. */
     private static final double PRIOR_BUSY_NANOS = 100.0 * MILLISECOND_NANOS;
 
-    private static final double EXCHANGE_NANOS_PER_PEER = 0.15 * MILLISECOND_NANOS;
+    static final double EXCHANGE_NANOS_PER_PEER = 0.15 * MILLISECOND_NANOS;
     private static final double UNMEASURED_BYTES_PER_NANO = 16;
 
     private final double[] shardNanos;
@@ -44,6 +49,9 @@ public final class LoadMonitor {
     private final Map<String, List<TickMeasurement.Arrival>> arrivalsByWorker = new TreeMap<>();
     private LoadEstimate estimate;
     private long lastUpdateNanos;
+    private long warmUpNanos;
+    private int warmUpTickCount;
+    private long measuredNanos;
     private int tickCount;
     private double shardWeight;
 
@@ -90,7 +98,10 @@ public final class LoadMonitor {
                 heapBytes.clone(),
                 estimate.speeds(),
                 estimate.fixedNanos(),
-                estimate.exchangeNanos());
+                estimate.exchangeNanos(),
+                Set.of(),
+                measuredNanos,
+                Map.of());
     }
 
     /** Raises the heap that the shard needs until the next tick is recorded. */
@@ -127,6 +138,17 @@ public final class LoadMonitor {
         }
         long elapsedNanos = nowNanos - lastUpdateNanos;
         lastUpdateNanos = nowNanos;
+        if (warmUpTickCount < COLD_TICK_COUNT && warmUpNanos < MAX_COLD_NANOS) {
+            // The time before the first update is mostly that of loading.
+            warmUpNanos += shardWeight == 0 ? 0 : elapsedNanos;
+            warmUpTickCount += tickCount;
+        } else {
+            if (measuredNanos == 0) {
+                shardWeight = 0;
+                histories.values().forEach(history -> history.weight = 0);
+            }
+            measuredNanos += elapsedNanos;
+        }
         double decay = Math.max(0.5, StrictMath.pow(0.5, (double) elapsedNanos / HALF_LIFE_NANOS));
         var samples = new TreeMap<String, Sample>();
         arrivalsByWorker.forEach((name, arrivals) -> {

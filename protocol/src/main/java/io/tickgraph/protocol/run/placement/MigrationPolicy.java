@@ -25,4 +25,16 @@ public record MigrationPolicy(
             /* moveCostNanos= */ 5.0 * MILLISECOND_NANOS,
             /* handoverCostNanos= */ 60.0 * MILLISECOND_NANOS,
             /* replayCostFraction= */ 0.05);
+
+    /** Every move disturbs all machines of a large run, and its standbys are balanced too; see journal/primary-machines.md. */
+    private static final double LARGE_RUN_MOVE_COST_FACTOR = 4;
+
+    MigrationPolicy scaleForLargeRun() {
+        return new MigrationPolicy(
+                normExponent,
+                horizonNanos,
+                LARGE_RUN_MOVE_COST_FACTOR * moveCostNanos,
+                handoverCostNanos,
+                replayCostFraction);
+    }
 }

@@ -19,6 +19,7 @@ public final class Occupancy {
     private final List<ShardAssignment> shards;
     private final Map<String, Usage> usages = new HashMap<>();
     private final Map<String, List<WorkerState>> availableWorkersByMachine;
+    private final PrimaryGroups groups;
 
     /** {@code futureShards} are those that the worker executes once the pending takeovers and migrations are done. */
     private record Usage(Map<Integer, ReplicaRole> roles, BitSet futureShards, RoleTotals totals) {}
@@ -27,6 +28,7 @@ public final class Occupancy {
         this.view = view;
         shards = new ArrayList<>(placement.shards());
         shards.forEach(this::addToIndex);
+        groups = new PrimaryGroups(view, placement);
         availableWorkersByMachine = view.getWorkers().stream()
                 .filter(worker -> worker.health().isAvailable())
                 .collect(Collectors.groupingBy(WorkerState::machine));
@@ -40,7 +42,7 @@ public final class Occupancy {
     /** Like {@link #hasSpareMemory}, for the worker's {@link ExecutorLimits} alone. */
     boolean hasSpareExecutorHeap(WorkerState worker, int shard) {
         ExecutorLimits limits = worker.resources().executorLimits();
-        int maxCount = view.requirements().prefersStandbys() ? limits.optionalCount() : limits.requiredCount();
+        int maxCount = view.requirements().policy().allowsDeferral() ? limits.optionalCount() : limits.requiredCount();
         return hasExecutorHeap(worker, shard, ReplicaRole::hasExecutor, maxCount);
     }
 
@@ -67,8 +69,8 @@ public final class Occupancy {
 
     /** Returns whether a primary that must leave its worker fits. Standbys that commits can do without yield to it. */
     boolean hasMemoryForEvacuation(WorkerState worker, int shard) {
-        boolean hasOptionalStandbys =
-                view.requirements().executesTwice() && !view.requirements().verifiesAll();
+        boolean hasOptionalStandbys = view.requirements().policy().verifiesEveryTick()
+                && !view.requirements().policy().requiresTwoMachines();
         return hasOptionalStandbys ? hasMemoryForPrimary(worker, shard) : hasSpareMemory(worker, shard);
     }
 
@@ -95,6 +97,11 @@ public final class Occupancy {
         }
         return worker.resources().isWritable()
                 && neededBytes <= worker.resources().freeDiskBytes();
+    }
+
+    /** Returns the groups of the placement from which this instance was created. */
+    PrimaryGroups getGroups() {
+        return groups;
     }
 
     Set<Integer> getMemberShards(WorkerState worker) {

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.placement;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +34,14 @@ public record Placement(List<ShardAssignment> shards) {
         return assignment.members().stream()
                 .filter(member -> member.role().hasExecutor() && member.role() != ReplicaRole.AUDITOR)
                 .map(ShardMember::workerName);
+    }
+
+    /** Returns the names of the workers that have a primary. */
+    public Set<String> findPrimaryNames() {
+        return shards.stream()
+                .flatMap(assignment -> assignment.findPrimary().stream())
+                .map(ShardMember::workerName)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the name of the shard's primary, or an empty string. */

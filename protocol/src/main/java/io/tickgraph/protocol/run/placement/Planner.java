@@ -64,15 +64,16 @@ public final class Planner {
     }
 
     public static Plan planPlacement(ClusterView view, Placement previous, Options options) {
-        var occupancy = new Occupancy(view, previous);
         return switch (view.requirements().suspension()) {
-            case NONE -> planWithinDisks(view, previous, occupancy, options);
-            case EXECUTORS -> planStorage(view, occupancy);
+            case NONE -> planWithinDisks(view, previous, options);
+            case EXECUTORS -> planStorage(view, new Occupancy(view, previous));
             case REPLICAS ->
-                createSuspendedPlan(new Placement(previous.shards().stream()
-                        .map(assignment ->
-                                ShardAssignment.createEmpty(assignment.shard()).withFullReplication(true))
-                        .toList()));
+                createSuspendedPlan(
+                        new Placement(previous.shards().stream()
+                                .map(assignment -> ShardAssignment.createEmpty(assignment.shard())
+                                        .withFullReplication(true))
+                                .toList()),
+                        false);
         };
     }
 
@@ -80,7 +81,8 @@ public final class Planner {
      * The third replicas of the first shards may leave the last shards too few. The first plan then has only the replicas
      * that a commit needs, and later plans add those that fit.
      */
-    private static Plan planWithinDisks(ClusterView view, Placement previous, Occupancy occupancy, Options options) {
+    private static Plan planWithinDisks(ClusterView view, Placement previous, Options options) {
+        var occupancy = new Occupancy(view, LayoutRule.placeFirstMembers(view, previous));
         Plan plan = planExecution(view, previous, occupancy, options, Integer.MAX_VALUE);
         if (!plan.shortages().containsKey(Stall.Resource.DISK)
                 || previous.shards().stream()
@@ -147,9 +149,7 @@ public final class Planner {
             evacuateAvoidedWorkers(view, occupancy);
             options.migrationPolicy()
                     .filter(_ -> !successions.isHandoverDeferred())
-                    .ifPresent(policy -> new Balancer(view, occupancy.toPlacement(), policy)
-                            .planMigrations()
-                            .forEach(occupancy::setAssignment));
+                    .ifPresent(policy -> planMigrations(view, occupancy, policy, options.isExhaustive()));
         }
         if (shortages.containsValue(Stall.Resource.MEMORY)
                 && HeapShortage.describeShortage(view).isPresent()) {
@@ -161,6 +161,25 @@ public final class Planner {
                 .add(shard));
         Placement placement = RepackingRule.repackExecutors(view, occupancy.toPlacement(), shortages);
         return new Plan(placement, shardsByResource, isOperational, isUnderReplicated, migratedShards);
+    }
+
+    /** In a concentrated run, single shards move only where no exchange of whole workers pays. */
+    private static void planMigrations(
+            ClusterView view, Occupancy occupancy, MigrationPolicy policy, boolean isExhaustive) {
+        if (LayoutRule.isWarmingUp(view)) {
+            return;
+        }
+        new RegroupingRule(view, occupancy).regroupFollowers();
+        Placement placement = occupancy.toPlacement();
+        if (!isExhaustive && occupancy.getGroups().isConcentrated()) {
+            return;
+        }
+        Optional<Placement> changed = LayoutRule.planLayoutChange(view, placement);
+        if (changed.isPresent()) {
+            changed.get().shards().forEach(occupancy::setAssignment);
+        } else {
+            new Balancer(view, placement, policy).planMigrations().forEach(occupancy::setAssignment);
+        }
     }
 
     private static void evacuateAvoidedWorkers(ClusterView view, Occupancy occupancy) {
@@ -176,8 +195,10 @@ public final class Planner {
                                 ReplicaRole.SUCCESSOR,
                                 worker -> occupancy.hasMemoryForEvacuation(worker, shard)
                                         && occupancy.canStoreReplica(worker, shard))
-                        .ifPresent(target -> occupancy.setAssignment(
-                                assignment.withRole(target.name(), ReplicaRole.SUCCESSOR, view)));
+                        .ifPresent(target -> {
+                            occupancy.setAssignment(assignment.withRole(target.name(), ReplicaRole.SUCCESSOR, view));
+                            FollowerRule.yieldMemoryToShard(view, occupancy, target, shard);
+                        });
             }
         }
     }
@@ -186,6 +207,7 @@ public final class Planner {
     private static Plan planStorage(ClusterView view, Occupancy occupancy) {
         var replicas = new ReplicaRule(view, occupancy);
         var primaries = new PrimaryRule(view, occupancy);
+        boolean isUnderReplicated = false;
         for (int shard = 0; shard < view.shards().size(); shard++) {
             ShardAssignment assignment = occupancy.getAssignment(shard);
             for (ShardMember member : assignment.members()) {
@@ -195,6 +217,9 @@ public final class Planner {
             }
             if (view.getRequiredTick(shard) >= 0) {
                 assignment = replicas.addMissingMembers(primaries.ensureSource(assignment));
+                isUnderReplicated |= assignment.sourceName().isEmpty()
+                        ? !view.blobs().snapshots().containsKey(shard)
+                        : replicas.isUnderReplicated(assignment);
             } else if (assignment
                     .findMember(member -> view.getHealth(member).isAvoided())
                     .isPresent()) {
@@ -202,10 +227,10 @@ public final class Planner {
             }
             occupancy.setAssignment(replicas.removeSurplusMember(replicas.releaseOrphanedReplicas(assignment)));
         }
-        return createSuspendedPlan(occupancy.toPlacement());
+        return createSuspendedPlan(occupancy.toPlacement(), isUnderReplicated);
     }
 
-    private static Plan createSuspendedPlan(Placement placement) {
-        return new Plan(placement, Map.of(), false, false, new BitSet());
+    private static Plan createSuspendedPlan(Placement placement, boolean isUnderReplicated) {
+        return new Plan(placement, Map.of(), false, isUnderReplicated, new BitSet());
     }
 }

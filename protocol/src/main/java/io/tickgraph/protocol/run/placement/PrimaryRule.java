@@ -15,11 +15,13 @@ final class PrimaryRule {
     private final ClusterView view;
     private final Occupancy occupancy;
     private final WorkerScore score;
+    private final RunningExecutors executors;
 
     PrimaryRule(ClusterView view, Occupancy occupancy) {
         this.view = view;
         this.occupancy = occupancy;
         score = new WorkerScore(view, occupancy);
+        executors = new RunningExecutors(view, occupancy.toPlacement(), score);
     }
 
     Outcome ensurePrimary(ShardAssignment previous) {
@@ -63,12 +65,13 @@ final class PrimaryRule {
                 .filter(member -> member.role() == ReplicaRole.CANDIDATE)
                 .map(view::getWorker)
                 .filter(canRebuild);
+        Stream<WorkerState> healthyMembers = assignment.members().stream()
+                .map(view::getWorker)
+                .filter(canRebuild.and(worker -> worker.health().isHealthy()));
         return selectExecutor(shard, candidates)
-                .or(() -> selectExecutor(
-                        shard,
-                        assignment.members().stream()
-                                .map(view::getWorker)
-                                .filter(canRebuild.and(worker -> worker.health().isHealthy()))))
+                .or(() ->
+                        selectExecutor(shard, executors.streamBestMembers(shard).filter(canRebuild)))
+                .or(() -> selectExecutor(shard, healthyMembers))
                 .or(() -> selectExecutor(shard, holders.stream()))
                 .map(worker -> new Outcome(demoted.withRole(worker.name(), ReplicaRole.PRIMARY, view)))
                 .orElseGet(() -> copyToWorkerWithMemory(demoted));

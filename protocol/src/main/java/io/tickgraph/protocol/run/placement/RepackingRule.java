@@ -49,7 +49,7 @@ final class RepackingRule {
     private boolean placeMissingExecutor(int shard) {
         ReplicaRole role =
                 occupancy.getAssignment(shard).findPrimary().isEmpty() ? ReplicaRole.PRIMARY : ReplicaRole.STANDBY;
-        if (role == ReplicaRole.STANDBY && !view.requirements().verifiesAll()) {
+        if (role == ReplicaRole.STANDBY && !view.requirements().policy().requiresTwoMachines()) {
             return false; // The standby of an untrusted primary has no reserved memory.
         }
         List<WorkerState> candidates = healthyWorkers.stream()
@@ -98,7 +98,7 @@ final class RepackingRule {
     /** Does nothing if no other worker has room. */
     private void moveExecutor(WorkerState source, int shard, ReplicaRole role) {
         // A moved primary must not displace a standby that the run requires.
-        ReplicaRole memoryRole = view.requirements().verifiesAll() ? ReplicaRole.STANDBY : role;
+        ReplicaRole memoryRole = view.requirements().policy().requiresTwoMachines() ? ReplicaRole.STANDBY : role;
         Optional<WorkerState> target = score.selectWorker(
                 healthyWorkers.stream()
                         .filter(worker -> !worker.name().equals(source.name())
@@ -124,7 +124,7 @@ final class RepackingRule {
         ReplicaRole otherRole = role == ReplicaRole.PRIMARY ? ReplicaRole.STANDBY : ReplicaRole.PRIMARY;
         return occupancy.fitsHeap(worker, shard)
                 && !worker.health().isUntrusted()
-                && (!view.requirements().verifiesAll()
+                && (!view.requirements().policy().requiresTwoMachines()
                         || occupancy
                                 .getAssignment(shard)
                                 .findMember(member -> member.role() == otherRole

@@ -8,6 +8,8 @@ public enum ReplicaRole {
     SUBSTITUTE(Role.SUBSTITUTE),
     STORAGE(Role.STORAGE),
     AUDITOR(Role.AUDITOR),
+    /** A storage member that executes in spare resources. Only {@link ReserveRule} assigns it, after all other rules. */
+    RESERVE(Role.RESERVE),
     /** Follows a heavy shard, or verifies every tick. */
     STANDBY(Role.STANDBY),
     /** Replays because the primary is suspect, and takes over if it fails. */
@@ -34,7 +36,7 @@ public enum ReplicaRole {
 
     /** Returns whether the executor yields its memory to a new primary. */
     boolean isOptionalExecutor() {
-        return this == AUDITOR || this == STANDBY || this == CANDIDATE;
+        return this == AUDITOR || this == RESERVE || this == STANDBY || this == CANDIDATE;
     }
 
     boolean isNextPrimary() {
@@ -44,7 +46,7 @@ public enum ReplicaRole {
     /** The transition table. */
     boolean canBecome(ReplicaRole next) {
         return switch (next) {
-            case SUBSTITUTE -> false;
+            case SUBSTITUTE, RESERVE -> false;
             case STORAGE, STANDBY, PRIMARY -> true;
             case AUDITOR -> this == STORAGE;
             case CANDIDATE, SUCCESSOR -> this != PRIMARY;

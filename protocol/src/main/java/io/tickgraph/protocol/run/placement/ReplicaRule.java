@@ -132,6 +132,7 @@ final class ReplicaRule {
         return assignment.members().stream()
                 .filter(member -> isRemovable(assignment, member) && hasFullCount(assignment.withoutMember(member)))
                 .filter(member -> lacksRack(assignment) || !lacksRack(assignment.withoutMember(member)))
+                .filter(member -> !replacesMisplacedMember(assignment, member))
                 .min(Comparator.<ShardMember, Boolean>comparing(
                                 member -> view.getHealth(member).isHealthy())
                         .thenComparingInt(member -> -listRacks(
@@ -146,6 +147,17 @@ final class ReplicaRule {
                                 .size()))
                 .map(member -> assignment.withoutMember(member).withFullReplication(true))
                 .orElse(assignment);
+    }
+
+    /** Returns whether {@code member} is a follower of the shard's group, and another member could leave instead. */
+    private boolean replacesMisplacedMember(ShardAssignment assignment, ShardMember member) {
+        PrimaryGroups groups = occupancy.getGroups();
+        return !groups.isMisplaced(assignment, view.getWorker(member))
+                && assignment
+                        .findMember(other -> groups.isMisplaced(assignment, view.getWorker(other))
+                                && view.getHealth(other).isHealthy()
+                                && !lacksRack(assignment.withoutMember(other)))
+                        .isPresent();
     }
 
     /** With fewer than three machines, a drained member leaves once each is in sync. It keeps its files. */
@@ -166,7 +178,8 @@ final class ReplicaRule {
 
     /**
      * A substitute copies only the state while two holders of the graph file are available and a third is expected back.
-     * That file is immutable, many times larger than light state, and unnecessary if the holder returns.
+     * That file is immutable, many times larger than light state, and unnecessary if the holder returns. With standbys, it is
+     * needed at once: the next failure would otherwise leave the shard without a second execution until the file has arrived.
      */
     private ShardAssignment ensureTopologyCopies(ShardAssignment assignment, WorkerState substitute) {
         int shard = assignment.shard();
@@ -180,7 +193,10 @@ final class ReplicaRule {
         WorkerState holder = substitute;
         if (availableCount >= FULL_REPLICA_COUNT - 1
                 && !substitute.getReplica(shard).hasInputs()) {
-            if (listMachines(assignment, isHolder).size() >= FULL_REPLICA_COUNT
+            boolean needsExecutor = view.requirements().policy().verifiesEveryTick()
+                    && !view.getSize(shard).isHeavy();
+            if (!needsExecutor
+                    && listMachines(assignment, isHolder).size() >= FULL_REPLICA_COUNT
                     && listRacks(assignment, isHolder).size() >= targetRackCount) {
                 return assignment;
             }

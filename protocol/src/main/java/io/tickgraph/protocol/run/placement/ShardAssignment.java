@@ -38,7 +38,7 @@ public record ShardAssignment(
         return Optional.empty();
     }
 
-    /** The only way to add a member or change a role. The caller demotes the previous primary first. */
+    /** Adds a member or changes a role. The caller demotes the previous primary first. */
     ShardAssignment withRole(String workerName, ReplicaRole role, ClusterView view) {
         ShardMember previous = findMemberOn(workerName).orElse(null);
         if (previous != null && previous.role() == role) {
@@ -62,6 +62,19 @@ public record ShardAssignment(
                 role == ReplicaRole.PRIMARY ? workerName : sourceName,
                 snapshot,
                 isFullyReplicated);
+    }
+
+    /** Makes the storage members and reserves that satisfy {@code isReserve} reserves, and the others storage members. */
+    ShardAssignment withReserves(Predicate<ShardMember> isReserve) {
+        var changed = new ArrayList<>(members);
+        changed.replaceAll(member -> member.role() == ReplicaRole.STORAGE || member.role() == ReplicaRole.RESERVE
+                ? new ShardMember(
+                        member.workerName(),
+                        isReserve.test(member) ? ReplicaRole.RESERVE : ReplicaRole.STORAGE,
+                        member.roleSinceNanos(),
+                        member.firstVersion())
+                : member);
+        return new ShardAssignment(shard, List.copyOf(changed), sourceName, snapshot, isFullyReplicated);
     }
 
     ShardAssignment withoutMember(ShardMember member) {

@@ -25,7 +25,7 @@ final class ShardFilter {
         }
         for (int shard = 0; shard < view.shards().size(); shard++) {
             if (options.isExhaustive()
-                    || view.requirements().executesTwice()
+                    || view.requirements().policy().verifiesEveryTick()
                     || !isSteady(view, occupancy.getAssignment(shard))) {
                 selected.set(shard);
             }

@@ -5,7 +5,6 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Finds the slow workers among those without a primary, which send no tick reports for {@link LoadMonitor}. It measures the
@@ -43,10 +42,7 @@ public final class StandbyMonitor {
         long elapsedNanos = Math.clamp(view.nowNanos() - lastCallNanos, 0, MAX_ELAPSED_NANOS);
         lastCallNanos = view.nowNanos();
         detectionNanosByWorker.values().removeIf(nanos -> view.nowNanos() - nanos > EXPIRY_NANOS);
-        Set<String> primaryNames = placement.shards().stream()
-                .flatMap(assignment -> assignment.findPrimary().stream())
-                .map(ShardMember::workerName)
-                .collect(Collectors.toSet());
+        Set<String> primaryNames = placement.findPrimaryNames();
         Map<Standby, Sample> previousSamples = samples;
         samples = new HashMap<>();
         for (ShardAssignment assignment : placement.shards()) {

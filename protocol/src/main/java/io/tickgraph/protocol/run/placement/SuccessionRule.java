@@ -8,6 +8,9 @@ import java.util.Optional;
  * light shards wait for each other. They also wait for takeovers, whose requests for batches a handover would void.
  */
 final class SuccessionRule {
+    /** A replay shares its thread with primaries and other replays. */
+    private static final double MAX_REPLAY_SLOWNESS = 50;
+
     private final ClusterView view;
     private final Occupancy occupancy;
     private final boolean isHandoverDeferred;
@@ -48,9 +51,7 @@ final class SuccessionRule {
                 || hasLostExecutor(successor, shard)
                 || worker.getReplica(shard).lacksMemory()
                 || !occupancy.hasMemoryForPrimary(worker, shard)
-                || getWaitedNanos(successor)
-                        > view.timing().successionTimeoutNanos()
-                                + 10 * view.getSize(shard).estimateCopyNanos()) {
+                || getWaitedNanos(successor) > computeTimeoutNanos(worker, primary, shard)) {
             return assignment.withRole(worker.name(), ReplicaRole.STORAGE, view);
         }
         if (!hasCaughtUp(successor, shard) || (isHandoverDeferred && !view.isRebuilding(primary, shard))) {
@@ -60,6 +61,17 @@ final class SuccessionRule {
         return assignment
                 .withRole(primary.name(), ReplicaRole.STANDBY, view)
                 .withRole(worker.name(), ReplicaRole.PRIMARY, view);
+    }
+
+    /** An evacuation has no alternative, and {@link EvacuationPacer} lets it end, so each replayed tick extends its timeout. */
+    private double computeTimeoutNanos(WorkerState successor, WorkerState primary, int shard) {
+        WorkerState.ReplicaState replica = successor.getReplica(shard);
+        long replayedTickCount = primary.health().isAvoided() && replica.hasExecutor()
+                ? replica.executorTick() - replica.loadedTick()
+                : 0;
+        return view.timing().successionTimeoutNanos()
+                + 10.0 * view.getSize(shard).estimateCopyNanos()
+                + MAX_REPLAY_SLOWNESS * replayedTickCount * view.load().shardNanos()[shard];
     }
 
     /** A former primary that has restarted would only repeat the replay of a light shard, beside its own replays. */

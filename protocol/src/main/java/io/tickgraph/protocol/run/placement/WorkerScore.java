@@ -31,6 +31,17 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
     /** A JVM that has not executed the model replays it without compiled code; see journal/takeover-time.md. */
     private static final double COLD_JVM_NANOS = 0.5 * SECOND_NANOS;
 
+    /** The unit in which a concentrated run's preferences are weighed against a replay. */
+    private static final double GROUP_NANOS = 0.3 * SECOND_NANOS;
+
+    /** A worker with primaries costs this many ticks of its lateness before {@link LayoutRule} can replace it. */
+    private static final int LATENESS_TICK_COUNT = 100;
+
+    /** In copies of a shard: the bonus of a worker that has the whole group, and the penalty of one with primaries. */
+    private static final double AFFINITY_WEIGHT = 0.8;
+
+    private static final double BARRIER_WEIGHT = 0.25;
+
     private static final double LAST_RESORT_NANOS = 1e4 * SECOND_NANOS;
 
     /** Returns the best of {@code workers} that satisfies {@code isFeasible}, which is evaluated lazily. */
@@ -40,11 +51,13 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
         long poolSize = view.getWorkers().stream()
                 .filter(worker -> worker.isInPool() && worker.health().isHealthy())
                 .count();
+        double meanReplicaCount = Submission.FULL_REPLICA_COUNT * view.shards().size() / (double) Math.max(1, poolSize);
+        PrimaryGroups groups = occupancy.getGroups();
         double maxReplicaCount = 1
                 + MAX_REPLICA_SHARE
-                        * Submission.FULL_REPLICA_COUNT
-                        * view.shards().size()
-                        / (double) Math.max(1, poolSize);
+                        * (groups.isConcentrated()
+                                ? Math.max(groups.getMaxGroupSize(), groups.computeReplicasPerFollower())
+                                : meanReplicaCount);
         // A score examines all shards of a worker, and a run that lacks memory asks again for each shard in every plan.
         return workers.filter(worker -> role != ReplicaRole.PRIMARY || occupancy.hasMemoryForPrimary(worker, shard))
                 .map(worker -> new Scored(worker, computeScore(worker, shard, role, maxReplicaCount)))
@@ -88,7 +101,33 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
                 + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
                 + (isMember ? 0 : NEW_MEMBER_NANOS)
                 + (needsColdTakeover(worker, shard, role) ? COLD_JVM_NANOS : 0)
-                + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount));
+                + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount))
+                + (occupancy.getGroups().isConcentrated() ? scoreGrouping(worker, shard, role) : 0)
+                + (occupancy.getGroups().isLargeRun() && (role == ReplicaRole.PRIMARY || role.isNextPrimary())
+                        ? LATENESS_TICK_COUNT * occupancy.getGroups().getModel().getLatenessNanos(worker)
+                        : 0);
+    }
+
+    /** Keeps the shards of a primary together, and their followers away from other primaries. */
+    private double scoreGrouping(WorkerState worker, int shard, ReplicaRole role) {
+        PrimaryGroups groups = occupancy.getGroups();
+        String primaryName = occupancy.getAssignment(shard).sourceName();
+        if (!role.hasExecutor()) {
+            return estimateWholeCopyNanos(shard)
+                    * ((groups.hasPrimaries(worker) ? BARRIER_WEIGHT : 0)
+                            - AFFINITY_WEIGHT * groups.getAffinity(primaryName, worker));
+        }
+        if (role != ReplicaRole.PRIMARY && !role.isNextPrimary()) {
+            return GROUP_NANOS * groups.rankStandbyWorker(occupancy.getAssignment(shard), worker);
+        }
+        long shardCount = Arrays.stream(occupancy.getFutureShards(worker))
+                .filter(other -> other != shard)
+                .count();
+        if (groups.hasPrimaries(worker) || shardCount >= groups.getMaxGroupSize()) {
+            return 3 * GROUP_NANOS;
+        }
+        // The first shard of a takeover selects the worker, and the others follow it.
+        return shardCount > 0 ? 0 : GROUP_NANOS * (2 - groups.getMembership(primaryName, worker));
     }
 
     private boolean needsColdTakeover(WorkerState worker, int shard, ReplicaRole role) {
@@ -114,17 +153,22 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
 
     private double scoreReplica(WorkerState worker, int shard, double maxReplicaCount) {
         Set<Integer> memberShards = occupancy.getMemberShards(worker);
-        // One nearly empty worker would otherwise get all repairs, and its budget would serialize them.
-        double queuedNanos = view.holdsState(worker, shard)
-                ? 0
-                : memberShards.stream()
-                        .mapToDouble(other -> estimateStateTransferNanos(worker, other))
-                        .sum();
-        ShardSize size = view.getSize(shard);
-        double wholeCopyNanos = (double) (size.stateBytes() + size.topologyBytes()) * ShardSize.TRANSFER_NANOS_PER_BYTE;
+        // One nearly empty worker would otherwise get all repairs, and its budget would serialize them. The repairs
+        // of a group all have one source.
+        double queuedNanos =
+                view.holdsState(worker, shard) || occupancy.getGroups().isConcentrated()
+                        ? 0
+                        : memberShards.stream()
+                                .mapToDouble(other -> estimateStateTransferNanos(worker, other))
+                                .sum();
         return estimateTransferNanos(worker, shard)
                 + queuedNanos
-                + wholeCopyNanos * StrictMath.pow(memberShards.size() / maxReplicaCount, 8);
+                + estimateWholeCopyNanos(shard) * StrictMath.pow(memberShards.size() / maxReplicaCount, 8);
+    }
+
+    private double estimateWholeCopyNanos(int shard) {
+        ShardSize size = view.getSize(shard);
+        return (double) (size.stateBytes() + size.topologyBytes()) * ShardSize.TRANSFER_NANOS_PER_BYTE;
     }
 
     private double estimateStateTransferNanos(WorkerState worker, int shard) {

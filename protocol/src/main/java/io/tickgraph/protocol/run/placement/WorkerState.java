@@ -27,8 +27,7 @@ public record WorkerState(
      *
      * @param machineMemoryBytes the memory that the run's workers on the machine share
      * @param isWritable false during a storage error
-     * @param isMemoryAwaited whether another run, which was admitted to this worker, is paused for lack of memory,
-     *     or lacks it for an evacuation
+     * @param isMemoryAwaited whether a primary of another run may need the memory of optional executors on this machine
      */
     public record Resources(
             int coreCount,

@@ -27,6 +27,7 @@ public final class Barrier {
     private final RunEpoch epoch;
     private final GlobalPlan plan;
     private final TickWindow window;
+    private final int formatVersion;
     private final Host host;
     private final SetupRounds setupRounds = new SetupRounds();
     private Routing routing = Routing.EMPTY;
@@ -60,7 +61,14 @@ public final class Barrier {
 
     /** {@code globals} are those that the tick after the committed one receives. */
     public Barrier(
-            Environment environment, RunEpoch epoch, GlobalPlan plan, TickWindow window, long[] globals, Host host) {
+            Environment environment,
+            RunEpoch epoch,
+            GlobalPlan plan,
+            TickWindow window,
+            long[] globals,
+            int formatVersion,
+            Host host) {
+        this.formatVersion = formatVersion;
         this.environment = environment;
         this.epoch = epoch;
         this.plan = plan;
@@ -79,13 +87,21 @@ public final class Barrier {
         return state instanceof OpenTick open ? (BitSet) open.pendingShards.clone() : new BitSet();
     }
 
-    /** Releases the next tick, or first runs the setup round that it needs. Requires {@link #isIdle}. */
+    /** Releases the next tick, or first runs the conversion or setup round that it needs. Requires {@link #isIdle}. */
     public void releaseNextTick(Jobs jobs) {
         Frontier next = ((Idle) state).next();
+        if (next.formatVersion() != formatVersion) {
+            state = new InSetup();
+            FrontierConversion.convertFrontier(jobs, next, formatVersion, converted -> state = new Idle(converted));
+            return;
+        }
         if (plan.needsSetup(next.globals())) {
             state = new InSetup();
             jobs.startJob(
-                    new Job.Setup(plan.selectShardGlobals(next.globals()), plan.estimateSetupTermBytes(next.globals())),
+                    new Job.Setup(
+                            plan.selectShardGlobals(next.globals()),
+                            plan.estimateSetupTermBytes(next.globals()),
+                            next.shards().size()),
                     next,
                     results -> finishSetup(next, results));
             return;
@@ -166,9 +182,14 @@ public final class Barrier {
                                 shard,
                                 window.getCompleted().getPosition(shard).tick())))
                 .toList();
+        int lastCommonTick = lagging.stream()
+                .flatMapToInt(target -> target.shards().stream()
+                        .mapToInt(shard -> host.getLastTick(target.worker().name(), shard)))
+                .min()
+                .orElse(Integer.MAX_VALUE);
         for (TickWindow.CompletedTick past : window.getTicks()) {
             int tick = past.after().tick();
-            if (!lagging.isEmpty() && past.summary().executedShardCount() > 0) {
+            if (tick > lastCommonTick && past.summary().executedShardCount() > 0) {
                 var manifests = new Manifests(past.before());
                 lagging.forEach(target -> sendRelease(
                         target,

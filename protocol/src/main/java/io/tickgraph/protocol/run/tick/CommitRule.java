@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.tick;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.storage.LogPosition;
 import java.util.BitSet;
 import java.util.List;
@@ -13,11 +14,10 @@ import java.util.function.ToIntFunction;
  * is passed over, and thereby leaves the in-sync set until it has caught up.
  */
 public final class CommitRule {
-    static final int NO_TICK = Integer.MIN_VALUE;
+    public static final int NO_TICK = Integer.MIN_VALUE;
 
     private final TickWindow window;
-    private final boolean verifiesAll;
-    private final boolean replaysAll;
+    private final VerificationPolicy policy;
 
     private BitSet repeatedShards = new BitSet();
     private Set<String> untrustedMachines = Set.of();
@@ -31,24 +31,29 @@ public final class CommitRule {
      * What the current process of a member has reported since it learned of its membership.
      *
      * @param executorTick {@link Integer#MIN_VALUE} without an executor
-     * @param reproducedTick the last tick that two JVMs of this member have executed, or -1
+     * @param reproducedTick the last tick that this member has verified by itself, or -1
+     * @param graphVerifiedTick the last tick that it had executed before its graph copy was found intact, or -1
      * @param isAwaited false if the replica's disk is known to be slow
      */
     public record Confirmation(
-            String machine, LogPosition durable, int executorTick, int reproducedTick, boolean isAwaited) {
+            String machine,
+            LogPosition durable,
+            int executorTick,
+            int reproducedTick,
+            int graphVerifiedTick,
+            boolean isAwaited) {
         private int getExecutedTick() {
             return Math.min(durable.tick(), executorTick);
         }
     }
 
     /**
-     * With {@code verifiesAll}, executors on two machines must also have reached a tick. With {@code replaysAll}, two JVMs
-     * of one member suffice too. An executor starts from a committed tick, so it has executed all that it has reached.
+     * {@code policy} may require that executors on two machines, or two JVMs of one member, have
+     * reached a tick. An executor starts from a committed tick, so it has executed all that it has reached.
      */
-    public CommitRule(TickWindow window, boolean verifiesAll, boolean replaysAll) {
+    public CommitRule(TickWindow window, VerificationPolicy policy) {
         this.window = window;
-        this.verifiesAll = verifiesAll;
-        this.replaysAll = replaysAll;
+        this.policy = policy;
     }
 
     /** Sets the shards whose standby does not suffice, because one JVM must execute each of their ticks twice. */
@@ -69,14 +74,15 @@ public final class CommitRule {
         int unanimousTick = quorumTick;
         for (int shard = 0; shard < window.getCommitted().shards().size(); shard++) {
             List<Confirmation> confirmations = selectVerified(shard, confirmationsOfShard.apply(shard));
-            int durableTick = verifiesAll
+            int durableTick = policy.requiresTwoMachines()
                     ? findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick)
                     : findTickOnMachines(
                             confirmations,
                             copyCount,
                             replica -> replica.durable().tick());
-            int positionTick =
-                    replaysAll ? Math.min(durableTick, findReproducedTick(shard, confirmations)) : durableTick;
+            int positionTick = policy.checksDeterminism()
+                    ? Math.min(durableTick, findReproducedTick(shard, confirmations))
+                    : durableTick;
             if (!untrustedMachines.isEmpty()) {
                 positionTick = Math.min(positionTick, findTrustedTick(shard, confirmations));
             }
@@ -120,15 +126,33 @@ public final class CommitRule {
         if (!repeatedShards.get(shard)) {
             tick = Math.max(tick, findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
         }
+        return Math.max(tick, findLocallyReproducedTick(shard, confirmations));
+    }
+
+    /** Returns the last tick of {@code shard} that executors on two machines have reached, or {@link #NO_TICK}. */
+    public int findTwiceExecutedTick(int shard, List<Confirmation> confirmations) {
+        return findTickOnMachines(selectVerified(shard, confirmations), 2, Confirmation::getExecutedTick);
+    }
+
+    /** Returns the last tick of {@code shard} that a trusted member has verified by itself, or {@link #NO_TICK}. */
+    public int findLocallyReproducedTick(int shard, List<Confirmation> confirmations) {
+        int tick = NO_TICK;
         for (Confirmation replica : confirmations) {
-            tick = Math.max(tick, Math.min(replica.durable().tick(), replica.reproducedTick()));
+            if (replica.reproducedTick() >= 0
+                    && !untrustedMachines.contains(replica.machine())
+                    && window.contains(shard, replica.durable())) {
+                tick = Math.max(tick, Math.min(replica.durable().tick(), replica.reproducedTick()));
+            }
         }
         return tick;
     }
 
-    /** Returns the last tick of {@code shard} that executors on two machines have reached, or {@link #NO_TICK}. */
-    int findTwiceExecutedTick(int shard, List<Confirmation> confirmations) {
-        return findTickOnMachines(selectVerified(shard, confirmations), 2, Confirmation::getExecutedTick);
+    /** Returns the last tick of {@code shard} that a member has executed from an intact graph copy, or {@link #NO_TICK}. */
+    public int findGraphVerifiedTick(int shard, List<Confirmation> confirmations) {
+        return findTickOnMachines(
+                selectVerified(shard, confirmations),
+                1,
+                replica -> Math.min(replica.durable().tick(), replica.graphVerifiedTick()));
     }
 
     private List<Confirmation> selectVerified(int shard, List<Confirmation> confirmations) {

@@ -42,7 +42,8 @@ public final class CommitTracker {
     }
 
     /** Returns the commit of the ticks up to {@code lastTick}, which the caller must propose. */
-    public RunChange.Commit startCommit(int lastTick, int verifiedTickCount, int liveRunCount, long nanosPerTick) {
+    public RunChange.Commit startCommit(
+            int lastTick, int agreedTickCount, boolean awaitsVerification, int liveRunCount, long nanosPerTick) {
         List<TickWindow.CompletedTick> ticks = window.markProposed(lastTick);
         proposalNanos = environment.getNanos();
         proposedTickCount = ticks.size();
@@ -62,7 +63,8 @@ public final class CommitTracker {
                 ticks.getLast().after(),
                 timings,
                 Optional.of(new Pace(lastTick, environment.getEpochMillis() - ageMillis, nanosPerTick)),
-                verifiedTickCount);
+                agreedTickCount,
+                awaitsVerification);
     }
 
     /** Called when no update is in flight. */

@@ -3,7 +3,9 @@ package io.tickgraph.protocol.run.tick;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.storage.ShardSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Manifests {
     private final Frontier before;
 
-    /** The transpose of the frontier's destinations, which is computed for the first release. */
-    private long @Nullable [][] sourceWords;
+    /** By shard, the shards that have sent it a batch. Computed at the first use. */
+    private ShardSet @Nullable [] sources;
 
     Manifests(Frontier before) {
         this.before = before;
@@ -24,8 +26,9 @@ final class Manifests {
     BitSet findAwakeShards(boolean wakesAll) {
         var awake = new BitSet();
         for (int shard = 0; shard < before.shards().size(); shard++) {
-            awake.or(before.shards().get(shard).destinations());
-            if (wakesAll || before.shards().get(shard).nextWakeTick() <= before.tick() + 1) {
+            if (wakesAll
+                    || !getSources(shard).isEmpty()
+                    || before.shards().get(shard).nextWakeTick() <= before.tick() + 1) {
                 awake.set(shard);
             }
         }
@@ -38,15 +41,13 @@ final class Manifests {
             SetupRounds setupRounds,
             List<Integer> shards,
             int relayVersion) {
-        if (sourceWords == null) {
-            sourceWords = transposeDestinations();
-        }
+
         var releases = new ArrayList<Order.ShardRelease>(shards.size());
         for (int shard : shards) {
             releases.add(new Order.ShardRelease(
                     shard,
                     before.getPosition(shard).tick(),
-                    BitSet.valueOf(sourceWords[shard]),
+                    getSources(shard),
                     setupRounds.listTerms(before.tick() + 1, shard)));
         }
         return new Order.Release(
@@ -58,26 +59,12 @@ final class Manifests {
                 setupRounds.listGlobals(before.tick() + 1));
     }
 
-    private long[][] transposeDestinations() {
-        int wordCount = Math.ceilDiv(before.shards().size(), Long.SIZE);
-        var words = new long[wordCount * Long.SIZE][wordCount];
-        for (int source = 0; source < before.shards().size(); source++) {
-            long[] destinations = before.shards().get(source).destinations().toLongArray();
-            for (int index = 0; index < destinations.length; index++) {
-                words[index * Long.SIZE + source % Long.SIZE][source / Long.SIZE] = destinations[index];
-            }
+    private ShardSet getSources(int shard) {
+        if (sources == null) {
+            var destinations = new ShardSet[before.shards().size()];
+            Arrays.setAll(destinations, source -> before.shards().get(source).destinations());
+            sources = ShardSet.transposeSets(destinations);
         }
-        // Each block of 64 by 64 bits is now at its mirrored position. Exchanging ever smaller quadrants transposes it.
-        long mask = 0xFFFF_FFFFL;
-        for (int width = Long.SIZE / 2; width > 0; width /= 2, mask ^= mask << width) {
-            for (int row = 0; row < words.length; row = (row + width + 1) & ~width) {
-                for (int index = 0; index < wordCount; index++) {
-                    long difference = ((words[row][index] >>> width) ^ words[row + width][index]) & mask;
-                    words[row][index] ^= difference << width;
-                    words[row + width][index] ^= difference;
-                }
-            }
-        }
-        return words;
+        return sources[shard];
     }
 }

@@ -5,6 +5,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.storage.ShardSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A released tick, and the reports that have arrived for it. */
 final class OpenTick implements Barrier.State {
-    private static final BitSet NO_DESTINATIONS = new BitSet();
 
     final int tick;
     final Frontier before;
@@ -133,7 +133,13 @@ final class OpenTick implements Barrier.State {
         return new TickWindow.CompletedTick(
                 before,
                 new Frontier(
-                        tick, globals, shards, sentHash, signalsSent, outputBytes > 0 ? tick : before.lastOutputTick()),
+                        tick,
+                        globals,
+                        shards,
+                        sentHash,
+                        signalsSent,
+                        outputBytes > 0 ? tick : before.lastOutputTick(),
+                        before.formatVersion()),
                 new TickSummary(
                         tick, digest, plan.getCounters(globals), signalsSent, signalsApplied, contributions.size()),
                 logBytes,
@@ -143,8 +149,6 @@ final class OpenTick implements Barrier.State {
     }
 
     private static Frontier.Shard carryForward(Frontier.Shard shard) {
-        return shard.destinations().isEmpty()
-                ? shard
-                : new Frontier.Shard(shard.position(), shard.digest(), shard.nextWakeTick(), NO_DESTINATIONS);
+        return shard.destinations().isEmpty() ? shard : shard.withDestinations(ShardSet.EMPTY);
     }
 }

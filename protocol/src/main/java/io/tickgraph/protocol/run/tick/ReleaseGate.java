@@ -27,6 +27,7 @@ public final class ReleaseGate {
     private int accountedTick;
 
     private int executedTick = -1;
+    private int lastTick = Integer.MAX_VALUE;
     private long lastReleaseNanos;
     private long releasedTick = -1;
     private long logBoundUntilTick = -1;
@@ -60,6 +61,11 @@ public final class ReleaseGate {
         executedTick = tick;
     }
 
+    /** Delays the ticks after {@code tick}, until the next call. */
+    public void setLastTick(int tick) {
+        lastTick = tick;
+    }
+
     /** Returns the size of which the workers' free disk space holds all copies. */
     public long getFreeDiskBytesPerCopy() {
         return (long) ((double) freeDiskBytes / getCopiesPerWorker());
@@ -69,6 +75,9 @@ public final class ReleaseGate {
     public boolean tryRelease(long nowNanos) {
         if (releasedTick > window.getCompleted().tick()) {
             return true;
+        }
+        if (window.getCompleted().tick() >= lastTick) {
+            return false;
         }
         long spacingNanos = window.getCompleted().tick() < executedTick
                 ? 0

@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run.tick;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
@@ -19,12 +18,5 @@ public record Routing(int relayVersion, List<Target> targets) {
         List<Integer> selectShards(IntPredicate isSelected) {
             return shards.stream().filter(isSelected::test).toList();
         }
-    }
-
-    public Optional<String> findPrimaryName(int shard) {
-        return targets.stream()
-                .filter(target -> target.shards().contains(shard))
-                .map(target -> target.worker().name())
-                .findFirst();
     }
 }

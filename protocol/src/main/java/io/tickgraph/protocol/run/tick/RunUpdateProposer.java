@@ -2,23 +2,18 @@ package io.tickgraph.protocol.run.tick;
 
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.TaskScope;
-import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.FaultyMachines;
 import io.tickgraph.protocol.state.Frontier;
-import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.Submission;
-import io.tickgraph.protocol.state.VerifiedTicks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +39,8 @@ public final class RunUpdateProposer {
     private boolean hasFault;
     private Optional<String> lastLeaderName;
 
-    /** The last tick that is committed, or will be before any change that is added now. */
-    private int proposedTick;
+    /** Creates the change that ends the epoch, once no update is in flight. */
+    private Optional<Supplier<RunChange>> finalChange = Optional.empty();
 
     public RunUpdateProposer(
             Environment environment, CommitLog<ClusterState, Command> commitLog, ClusterState cluster, RunRecord run) {
@@ -53,7 +48,7 @@ public final class RunUpdateProposer {
         this.commitLog = commitLog;
         this.cluster = cluster;
         this.run = run;
-        proposedTick = run.getCommittedTick();
+
         lastLeaderName = commitLog.getLeaderName();
         liveRunCount = cluster.getLiveRuns().size();
     }
@@ -91,7 +86,6 @@ public final class RunUpdateProposer {
                                 + ". In thresholds by group, use fewer groups or a shorter window");
                 return proposedSequence + 1;
             }
-            proposedTick = commit.frontier().tick();
         }
         changes.add(change);
         return proposedSequence + 1;
@@ -164,108 +158,18 @@ public final class RunUpdateProposer {
         return hasFault;
     }
 
-    private static RunEvent.Type selectEventType(Report.Fault fault) {
-        if (fault.kind() == Report.Fault.Kind.CORRUPTION) {
-            return RunEvent.Type.CORRUPTION;
-        }
-        return fault.isDifference() ? RunEvent.Type.DIVERGENCE : RunEvent.Type.ERROR;
-    }
-
-    /**
-     * Counts as corruption a fault in a committed tick on which two machines have agreed, and with standbys any difference
-     * in an uncommitted tick, whoever has found it.
-     */
-    private Report.Fault reclassifyFault(Report.Fault fault) {
-        int tick = fault.tick();
-        boolean isDiscardable = hasBuiltInStandbys() && fault.isDifference() && tick > proposedTick;
-        return fault.kind() == Report.Fault.Kind.UNCONFIRMED && (isIndisputable(tick) || isDiscardable)
-                ? new Report.Fault(fault.shard(), tick, fault.cause(), Report.Fault.Kind.CORRUPTION)
-                : fault;
-    }
-
-    public boolean hasBuiltInStandbys() {
-        return run.getSpec().prefersStandbys() || verifiesAllOfBuiltInModel();
-    }
-
-    private boolean verifiesAllOfBuiltInModel() {
-        return run.getSpec().verifiesAll()
-                && run.getSpec().modelJar().isEmpty()
-                && !run.getSpec().replaysAll();
-    }
-
-    /** With verify = "all", two machines have also executed the ticks of a commit that is in flight. */
-    private boolean isIndisputable(int tick) {
-        return (run.getSpec().verifiesAll() && run.getSpec().modelJar().isEmpty() && tick <= proposedTick)
-                || VerifiedTicks.isIndisputable(run, tick);
-    }
-
-    /** Returns those of {@code executors} of which one has miscalculated, or none if {@code reported} does not show that. */
-    private List<NodeIdentity> selectParties(Report.Fault reported, List<NodeIdentity> executors) {
-        if (!hasBuiltInStandbys() || (reported.kind() == Report.Fault.Kind.CORRUPTION && !reported.isDifference())) {
-            return List.of();
-        }
-        if (isIndisputable(reported.tick())) {
-            return executors.stream().limit(1).toList();
-        }
-        // A primary differs from the record of a former one, which is unknown.
-        return executors.size() == 2 ? executors : List.of();
-    }
-
-    /** Returns the machine that has reported an exception, if two others remain to execute and verify the next attempt. */
-    private List<String> selectAvoidedMachines(List<NodeIdentity> executors) {
-        return hasBuiltInStandbys() && run.submission().replicaCount() == Submission.FULL_REPLICA_COUNT
-                ? executors.stream().limit(1).map(NodeIdentity::machine).toList()
-                : List.of();
-    }
-
-    /** Returns the discard, and adds an event for each of {@code parties} that it shows to be faulty or untrusted. */
-    private RunChange createDiscard(String reason, int tick, List<NodeIdentity> parties) {
-        List<String> machines =
-                parties.stream().map(NodeIdentity::machine).distinct().toList();
-        var discards = new ArrayList<>(run.progress().discards());
-        FaultyMachines before = FaultyMachines.findInDiscards(discards);
-        discards.add(new Progress.Discard(proposedTick, proposedTick, 0, machines));
-        FaultyMachines after = FaultyMachines.findInDiscards(discards);
-        for (NodeIdentity party : parties) {
-            after.describeChange(before, party)
-                    .ifPresent(detail -> addEvent(RunEvent.Type.CORRUPTION, -1, tick, tick, party.name(), detail));
-        }
-        return new RunChange.DiscardTicks(reason, machines);
-    }
-
-    public void reportFault(Report.Fault reported, String workers) {
-        reportFault(reported, workers, List.of());
-    }
-
-    /** {@code executors} are the worker whose result or report is the fault, and then the shard's primary if it is another. */
-    public void reportFault(Report.Fault reported, String workers, List<NodeIdentity> executors) {
+    /** Stops releases and commits, unless they have stopped. {@code createChange} is called when no update is in flight. */
+    public void endEpoch(Supplier<RunChange> createChange) {
         if (!hasFault) {
-            Report.Fault fault = reclassifyFault(reported);
             hasFault = true;
-            int shard = fault.shard();
-            int tick = fault.tick();
-            String reason = "Fault in " + (shard < 0 ? "" : "shard " + shard + " at ") + "tick " + tick
-                    + (workers.isEmpty() ? "" : " on " + workers) + ": " + fault.cause();
-            LOGGER.warn("runId={}: {}", run.id(), reason);
-            addEvent(selectEventType(fault), shard, tick, tick, "", reason);
-            addChange(
-                    switch (fault.kind()) {
-                        case CORRUPTION -> createDiscard(reason, tick, selectParties(reported, executors));
-                        case UNCONFIRMED ->
-                            tick > proposedTick || fault.isDifference()
-                                    ? new RunChange.ReportFault(tick, reason, shard, selectAvoidedMachines(executors))
-                                    : new RunChange.Fail(reason);
-                        case IRREPRODUCIBLE ->
-                            tick <= proposedTick && fault.isDifference()
-                                    ? new RunChange.ReportFault(tick, reason, shard)
-                                    : new RunChange.Fail(reason);
-                        case PERMANENT -> new RunChange.Fail(reason);
-                    });
+            finalChange = Optional.of(createChange);
         }
     }
 
     /** Proposes the accumulated changes. Requires {@link #isIdle}. */
     public void proposeChanges() {
+        finalChange.map(Supplier::get).ifPresent(changes::add);
+        finalChange = Optional.empty();
         if (!events.isEmpty()) {
             changes.addFirst(new RunChange.AddEvents(List.copyOf(events)));
             events.clear();

@@ -17,7 +17,8 @@ public final class TickWindow {
 
     private static final int MAX_TICKS = 8192;
 
-    private static final int MAX_SHARD_TICKS = 1 << 16;
+    /** Ticks go on while commits wait for a new standby; a longer window would only lengthen its backlog. See journal/reserves.md. */
+    private static final int MAX_SHARD_TICKS = 1 << 17;
 
     /** Executors keep the records and outboxes of uncommitted ticks on the heap. */
     private static final long MAX_LOG_BYTES_PER_WORKER = 96L << 20;
@@ -84,6 +85,14 @@ public final class TickWindow {
                 .orElse(0);
     }
 
+    /** Returns the longest compute time of an uncommitted tick, or 0 if there are none. */
+    public long findMaxComputeNanos() {
+        return ticks.stream()
+                .mapToLong(tick -> tick.timings().computeNanos())
+                .max()
+                .orElse(0);
+    }
+
     List<CompletedTick> getTicks() {
         return ticks;
     }
@@ -128,7 +137,7 @@ public final class TickWindow {
     }
 
     /** Returns the frontier after {@code tick}, clamped to the window. */
-    Frontier getFrontierAt(int tick) {
+    public Frontier getFrontierAt(int tick) {
         int index = Math.min(tick - committed.tick(), ticks.size()) - 1;
         return index < 0 ? committed : ticks.get(index).after();
     }
@@ -139,7 +148,7 @@ public final class TickWindow {
     }
 
     /** Returns the last tick up to {@code maxTick}, and at least the committed one, that needs no later position. */
-    int getLastCoveredTick(int shard, int positionTick, int maxTick) {
+    public int getLastCoveredTick(int shard, int positionTick, int maxTick) {
         int low = committed.tick();
         int high = maxTick;
         for (int probe = high; low < high; probe = (low + high + 1) >> 1) {

@@ -5,6 +5,7 @@ import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.storage.LogPosition;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,6 +26,9 @@ public final class LocalPlacement {
 
     /** The shards of each primary, by its address. Peers come in an order that differs between workers. */
     public final Map<String, int[]> shardsByPrimary;
+
+    /** Whether only reserves compete with this worker's standbys, since the coordinator gives a shared machine none. */
+    public final boolean prioritizesStandbys;
 
     private final @Nullable Role[] roles;
     private final @Nullable String[] successorAddresses;
@@ -59,6 +63,8 @@ public final class LocalPlacement {
         }
         memberShards =
                 IntStream.range(0, roles.length).filter(this::isMember).boxed().toList();
+        prioritizesStandbys = Arrays.asList(roles).contains(Role.RESERVE)
+                && !Arrays.asList(roles).contains(Role.PRIMARY);
         var shardsByAddress = new LinkedHashMap<String, int[]>();
         shardsByPrimary = Collections.unmodifiableMap(shardsByAddress);
         shardsByDistance.forEach((distance, primaryShards) -> shardsByAddress.put(
@@ -79,6 +85,14 @@ public final class LocalPlacement {
                 .map(NodeIdentity::address)
                 .filter(shardsByPrimary::containsKey)
                 .distinct()
+                .toList();
+    }
+
+    /** Returns the run's workers that have no primary. */
+    public List<String> listFollowerAddresses() {
+        return workers.stream()
+                .map(NodeIdentity::address)
+                .filter(address -> !shardsByPrimary.containsKey(address))
                 .toList();
     }
 
@@ -114,7 +128,12 @@ public final class LocalPlacement {
 
     /** Returns whether the executor of {@code shard} follows the log continuously. */
     public boolean isStandby(int shard) {
-        return roles[shard] == Role.STANDBY || roles[shard] == Role.SUCCESSOR;
+        return isOptionalStandby(shard) || roles[shard] == Role.SUCCESSOR;
+    }
+
+    /** Like {@link #isStandby}, unless the executor is about to become the primary. */
+    public boolean isOptionalStandby(int shard) {
+        return roles[shard] == Role.STANDBY || roles[shard] == Role.RESERVE;
     }
 
     public boolean isSource(int shard) {

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.common;
 
-import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.state.GraphRecord;
@@ -37,13 +36,15 @@ public record RunDescription(
 
     /**
      * A commit log that replaces a lost one reuses run ids, so the files of the earlier runs must not pass for those of its own.
-     * Format versions up to 3 did not include the inputs.
      */
     public static long computeRunKey(long clusterId, long runId, String graphId, String scenarioJson) {
-        long inputHash = StoredVersion.isAfterThirdVersion(scenarioJson)
-                ? ((long) graphId.hashCode() << Integer.SIZE) + scenarioJson.hashCode()
-                : 0;
+        long inputHash = ((long) graphId.hashCode() << Integer.SIZE) + scenarioJson.hashCode();
         return RunFiles.computeRunKey(clusterId + inputHash, runId);
+    }
+
+    /** Returns the earliest generation whose logs and checkpoints are valid. */
+    public int getFirstValidGeneration() {
+        return Progress.Discard.findFirstValidGeneration(discards);
     }
 
     public long getId() {

@@ -72,7 +72,7 @@ final class BatchFetcher {
 
     void recordFrame(String address, PeerMessage.Batches frame) {
         lastFrameNumbers.put(address, frame.frameNumber());
-        if (frame.sources().length == 0) {
+        if (frame.data().toArray().length == 0) {
             // Nothing is in transit from this peer, so a batch that is still missing can be fetched without delay.
             lastProgressNanos = environment.getNanos() - delayNanos;
         }

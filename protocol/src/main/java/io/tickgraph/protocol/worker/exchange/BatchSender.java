@@ -1,10 +1,13 @@
 package io.tickgraph.protocol.worker.exchange;
 
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.execution.RetainedTicks;
 import io.tickgraph.protocol.worker.heap.Outbox;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import java.util.ArrayList;
@@ -14,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -43,9 +47,14 @@ final class BatchSender {
     /** The requests of new primaries that arrived before the placement that promotes them, by address. */
     private final Map<String, PeerMessage.FetchBatches> deferredFetches = new TreeMap<>();
 
+    private @Nullable Receivers receivers;
+
+    /** The workers with primaries under {@code placement}, and the index of each shard's among them, or -1. */
+    private record Receivers(LocalPlacement placement, List<String> addresses, int[] indexByShard) {}
+
     /** Receives the batches for this worker's own shards, which need no frame. */
     interface LocalReceiver {
-        void receiveOutboxes(int tick, List<BatchFrames.Source> outboxes, int[] destinations);
+        void receiveBatches(int tick, BatchSelection selection);
     }
 
     BatchSender(
@@ -82,26 +91,18 @@ final class BatchSender {
 
     /** Sends the outboxes that {@code sources} have for {@code tick} to all primaries, in one frame per peer. */
     void sendOutboxes(int tick, BitSet sources) {
-        collectOutboxes(tick, tick, sources)
-                .values()
-                .forEach(outboxes -> coordinator
-                        .getPlacement()
-                        .shardsByPrimary
-                        .forEach((address, destinations) -> sendFrame(address, tick, outboxes, destinations)));
+        splitOutboxes(tick, sources, (address, selection) -> sendFrame(address, tick, selection));
     }
 
     /** Like {@link #sendOutboxes}, but returns the frames for other workers instead of sending them. */
     List<PeerMessage.RoutedFrame> routeOutboxes(int tick, BitSet sources) {
         var frames = new ArrayList<PeerMessage.RoutedFrame>();
-        for (List<BatchFrames.Source> outboxes :
-                collectOutboxes(tick, tick, sources).values()) {
-            coordinator.getPlacement().shardsByPrimary.forEach((address, destinations) -> {
-                List<BatchFrames.Source> selected = selectFrameSources(address, tick, outboxes, destinations);
-                if (!selected.isEmpty()) {
-                    frames.add(new PeerMessage.RoutedFrame(address, encodeFrame(0, tick, selected, destinations)));
-                }
-            });
-        }
+        splitOutboxes(tick, sources, (address, selection) -> {
+            BatchSelection framed = selectFramedBatches(address, tick, selection);
+            if (!framed.isEmpty()) {
+                frames.add(new PeerMessage.RoutedFrame(address, encodeFrame(0, tick, framed)));
+            }
+        });
         return frames;
     }
 
@@ -134,52 +135,78 @@ final class BatchSender {
         long frameCount = frameCounts.getOrDefault(address, 0L);
         if (fetch.lastFrameNumber().orElse(frameCount) != frameCount) {
             // The empty frame arrives after all that are in transit, so the peer's next fetch names only lost batches.
-            environment.send(address, encodeFrame(frameCount, -1, List.of(), new int[0]));
+            environment.send(address, encodeFrame(frameCount, -1, new BatchSelection()));
             return;
         }
         collectOutboxes(fetch.firstTick(), fetch.lastTick(), fetch.sources()).forEach((tick, outboxes) -> {
             if (outboxes.stream().anyMatch(source -> isLarge(source.outbox()))) {
-                outboxes.forEach(outbox -> sendFrame(address, tick, List.of(outbox), fetch.destinations()));
+                outboxes.forEach(outbox ->
+                        sendFrame(address, tick, BatchSelection.selectBatches(List.of(outbox), fetch.destinations())));
             } else {
-                sendFrame(address, tick, outboxes, fetch.destinations());
+                sendFrame(address, tick, BatchSelection.selectBatches(outboxes, fetch.destinations()));
             }
         });
     }
 
-    /** Returns the outboxes that need a frame now. Local batches are delivered without one, and spilled ones later. */
-    private List<BatchFrames.Source> selectFrameSources(
-            String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
-        if (address.equals(coordinator.getPlacement().ownAddress)) {
-            localReceiver.receiveOutboxes(tick, outboxes, destinations);
-            return List.of();
-        }
-        // A queued frame cannot be spilled.
-        boolean isDeferred = environment.getQueuedBytes(address) > getQueueLimitBytes()
-                && BatchFrames.countBatchBytes(outboxes, destinations) > MAX_UNDEFERRED_FRAME_BYTES;
-        var resident = new ArrayList<BatchFrames.Source>(outboxes.size());
-        for (BatchFrames.Source source : outboxes) {
-            if (!isDeferred && !source.outbox().isSpilled()) {
-                resident.add(source);
-            } else if (BatchFrames.countBatchBytes(List.of(source), destinations) > 0) {
-                spilledSender.addTransfer(address, tick, source, destinations);
+    private void splitOutboxes(int tick, BitSet sources, BiConsumer<String, BatchSelection> consumer) {
+        List<BatchSelection.Source> outboxes =
+                collectOutboxes(tick, tick, sources).get(tick);
+        if (outboxes != null) {
+            Receivers current = getReceivers();
+            BatchSelection[] selections = BatchSelection.splitOutboxes(
+                    outboxes, current.indexByShard(), current.addresses().size());
+            for (int index = 0; index < selections.length; index++) {
+                consumer.accept(current.addresses().get(index), selections[index]);
             }
         }
-        return BatchFrames.countBatchBytes(resident, destinations) == 0 ? List.of() : resident;
     }
 
-    private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
-        List<BatchFrames.Source> sources = selectFrameSources(address, tick, outboxes, destinations);
-        if (!sources.isEmpty()) {
+    private Receivers getReceivers() {
+        LocalPlacement placement = coordinator.getPlacement();
+        if (receivers == null || !receivers.placement().equals(placement)) {
+            var addresses = new ArrayList<String>();
+            var indexByShard = new int[GraphManifest.MAX_SHARD_COUNT];
+            Arrays.fill(indexByShard, -1);
+            placement.shardsByPrimary.forEach((address, shards) -> {
+                Arrays.stream(shards).forEach(shard -> indexByShard[shard] = addresses.size());
+                addresses.add(address);
+            });
+            receivers = new Receivers(placement, addresses, indexByShard);
+        }
+        return receivers;
+    }
+
+    /** Returns the batches that need a frame now. Local ones are delivered without one, and spilled ones later. */
+    private BatchSelection selectFramedBatches(String address, int tick, BatchSelection selection) {
+        if (address.equals(coordinator.getPlacement().ownAddress)) {
+            localReceiver.receiveBatches(tick, selection);
+            return new BatchSelection();
+        }
+        // A queued frame cannot be spilled.
+        boolean isDeferred = selection.getSizeBytes() > MAX_UNDEFERRED_FRAME_BYTES
+                && environment.getQueuedBytes(address) > getQueueLimitBytes();
+        var resident = new BatchSelection();
+        for (BatchSelection.Part part : selection.getParts()) {
+            if (isDeferred || part.source().outbox().isSpilled()) {
+                spilledSender.addTransfer(address, tick, part.source(), part.listDestinations());
+            } else {
+                resident.addPart(part);
+            }
+        }
+        return resident;
+    }
+
+    private void sendFrame(String address, int tick, BatchSelection selection) {
+        BatchSelection framed = selectFramedBatches(address, tick, selection);
+        if (!framed.isEmpty()) {
             long frameNumber = frameCounts.merge(address, 1L, Long::sum);
-            environment.send(address, encodeFrame(frameNumber, tick, sources, destinations));
+            environment.send(address, encodeFrame(frameNumber, tick, framed));
         }
     }
 
     /** A frame that refers to its outboxes keeps all of their batches on the heap until it is sent, even if they are spilled. */
-    private PeerMessage.Batches encodeFrame(
-            long frameNumber, int tick, List<BatchFrames.Source> sources, int[] destinations) {
-        return BatchFrames.encode(
-                run.generation(), frameNumber, tick, sources, destinations, isSpilling.getAsBoolean());
+    private PeerMessage.Batches encodeFrame(long frameNumber, int tick, BatchSelection selection) {
+        return BatchFrames.encode(run.generation(), frameNumber, tick, selection, isSpilling.getAsBoolean());
     }
 
     private long getQueueLimitBytes() {
@@ -187,15 +214,16 @@ final class BatchSender {
                 coordinator.getPlacement().shardsByPrimary.size() - 1);
     }
 
-    private Map<Integer, List<BatchFrames.Source>> collectOutboxes(int firstTick, int lastTick, BitSet sources) {
-        var outboxesByTick = new TreeMap<Integer, List<BatchFrames.Source>>();
-        for (int shard : coordinator.getPlacement().memberShards) {
-            LoadedShard primary = sources.get(shard) ? primaries.apply(shard) : null;
+    private Map<Integer, List<BatchSelection.Source>> collectOutboxes(int firstTick, int lastTick, BitSet sources) {
+        var outboxesByTick = new TreeMap<Integer, List<BatchSelection.Source>>();
+        for (int shard = sources.nextSetBit(0); shard >= 0; shard = sources.nextSetBit(shard + 1)) {
+            LoadedShard primary = primaries.apply(shard);
             if (primary != null) {
-                primary.getOutboxes(firstTick, lastTick)
-                        .forEach((tick, outbox) -> outboxesByTick
-                                .computeIfAbsent(tick, _ -> new ArrayList<>())
-                                .add(new BatchFrames.Source(shard, outbox)));
+                for (RetainedTicks.Entry entry : primary.getRetainedTicks(firstTick, lastTick)) {
+                    outboxesByTick
+                            .computeIfAbsent(entry.tick(), _ -> new ArrayList<>())
+                            .add(new BatchSelection.Source(shard, entry.outbox()));
+                }
             }
         }
         return outboxesByTick;

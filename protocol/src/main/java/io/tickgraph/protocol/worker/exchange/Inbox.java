@@ -1,75 +1,116 @@
 package io.tickgraph.protocol.worker.exchange;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.worker.execution.BatchLimitException;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.ShardSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 
 /** The batches that one shard has received from one tick. The first copy of each batch is kept. */
 final class Inbox {
-    private final BitSet sources;
-    private final SpillableBytes[] buffers;
-    private final int[] offsets;
-    private final int[] sizes;
+    private static final int INTS_PER_BATCH = 3;
+
+    private final BitSet sources = new BitSet();
+
+    /** The source, the offset and the size of each batch, in the order of arrival. Elements are only appended. */
+    private int[] ranges;
+
+    private SpillableBytes[] buffers;
     private int batchCount;
 
-    Inbox(int shardCount) {
-        sources = new BitSet(shardCount);
-        buffers = new SpillableBytes[shardCount];
-        offsets = new int[shardCount];
-        sizes = new int[shardCount];
+    /** The last manifest whose batches were all present. */
+    private ShardSet satisfiedManifest = ShardSet.EMPTY;
+
+    Inbox(int expectedBatchCount) {
+        buffers = new SpillableBytes[expectedBatchCount + 1];
+        ranges = new int[buffers.length * INTS_PER_BATCH];
     }
 
     /** Adds a range of {@code buffer}, which is a received frame or a local outbox, without copying it. */
     void addBatch(int source, SpillableBytes buffer, int offset, int sizeBytes) {
-        if (sizes[source] == 0) {
-            sources.set(source);
-            buffers[source] = buffer;
-            offsets[source] = offset;
-            sizes[source] = sizeBytes;
-            batchCount++;
+        if (sources.get(source)) {
+            return;
         }
+        if (batchCount == buffers.length) {
+            buffers = Arrays.copyOf(buffers, 2 * batchCount);
+            ranges = Arrays.copyOf(ranges, buffers.length * INTS_PER_BATCH);
+        }
+        sources.set(source);
+        buffers[batchCount] = buffer;
+        ranges[batchCount * INTS_PER_BATCH] = source;
+        ranges[batchCount * INTS_PER_BATCH + 1] = offset;
+        ranges[batchCount * INTS_PER_BATCH + 2] = sizeBytes;
+        batchCount++;
     }
 
     void visitBuffers(Consumer<SpillableBytes> visitor) {
-        sources.stream().forEach(source -> visitor.accept(buffers[source]));
+        Arrays.stream(buffers, 0, batchCount).forEach(visitor);
     }
 
     boolean hasUnreadableBatch() {
-        return sources.stream().anyMatch(source -> buffers[source].isUnreadable());
+        return Arrays.stream(buffers, 0, batchCount).anyMatch(SpillableBytes::isUnreadable);
     }
 
-    boolean containsAll(BitSet manifest) {
-        return batchCount >= manifest.cardinality()
-                && getMissingSources(manifest).isEmpty();
+    boolean containsAll(ShardSet manifest) {
+        if (batchCount < manifest.getSize()) {
+            return false;
+        }
+        if (!manifest.equals(satisfiedManifest)) {
+            for (int source : manifest.toArray()) {
+                if (!sources.get(source)) {
+                    return false;
+                }
+            }
+            satisfiedManifest = manifest;
+        }
+        return true;
     }
 
-    BitSet getMissingSources(BitSet manifest) {
-        var missing = (BitSet) manifest.clone();
-        missing.andNot(sources);
+    BitSet getMissingSources(ShardSet manifest) {
+        var missing = new BitSet();
+        Arrays.stream(manifest.toArray()).filter(source -> !sources.get(source)).forEach(missing::set);
         return missing;
     }
 
-    /** Copies the batches in {@code manifest}, which are all present and never change, into a record. May run in a task. */
-    LogRecord.Inputs assembleInputs(long[] globals, long[] setupLog, BitSet manifest, SignalHeap heap) {
-        var includedSizes = new int[sizes.length];
-        long totalBytes = 0;
-        for (int source = manifest.nextSetBit(0); source >= 0; source = manifest.nextSetBit(source + 1)) {
-            includedSizes[source] = sizes[source];
-            totalBytes += sizes[source];
-        }
-        BatchLimitException.checkSize("receives", totalBytes);
-        heap.checkShardBytes(totalBytes);
-        LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes, setupLog);
-        BatchSet target = inputs.getInbox();
-        for (int source = 0; source < includedSizes.length; source++) {
-            if (includedSizes[source] > 0) {
-                buffers[source].copyRange(offsets[source], target.data(), target.offsets()[source], sizes[source]);
+    /** Returns the batches that are present now, which a task may read while others arrive. */
+    Content getContent() {
+        return new Content(ranges, buffers, batchCount);
+    }
+
+    /** The first {@code batchCount} batches of an inbox. */
+    record Content(int[] ranges, SpillableBytes[] buffers, int batchCount) {
+        /** By source shard, the index of its batch. Only the elements of the inbox that the thread assembles are defined. */
+        private static final ThreadLocal<int[]> BATCH_INDEXES =
+                ThreadLocal.withInitial(() -> new int[GraphManifest.MAX_SHARD_COUNT]);
+
+        /** Copies the batches in {@code manifest}, which must all be present, into a record. */
+        LogRecord.Inputs assembleInputs(long[] globals, long[] setupLog, ShardSet manifest, SignalHeap heap) {
+            int[] batchIndexes = BATCH_INDEXES.get();
+            for (int index = 0; index < batchCount; index++) {
+                batchIndexes[ranges[index * INTS_PER_BATCH]] = index;
             }
+            int[] sources = manifest.toArray();
+            var sizes = new int[sources.length];
+            long totalBytes = 0;
+            for (int position = 0; position < sources.length; position++) {
+                sizes[position] = ranges[batchIndexes[sources[position]] * INTS_PER_BATCH + 2];
+                totalBytes += sizes[position];
+            }
+            BatchLimitException.checkSize("receives", totalBytes);
+            heap.checkShardBytes(totalBytes);
+            LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, sources, sizes, setupLog);
+            BatchSet target = inputs.getInbox();
+            for (int position = 0; position < sources.length; position++) {
+                int index = batchIndexes[sources[position]];
+                buffers[index].copyRange(
+                        ranges[index * INTS_PER_BATCH + 1], target.data(), target.offsets()[position], sizes[position]);
+            }
+            return inputs;
         }
-        return inputs;
     }
 }

@@ -31,12 +31,12 @@ final class SpilledOutboxSender {
     private boolean isActive;
 
     interface FrameSink {
-        void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations);
+        void sendFrame(String address, int tick, BatchSelection selection);
     }
 
     private record Key(int tick, int shard) {}
 
-    private record Transfer(int tick, BatchFrames.Source source, Map<String, BitSet> destinationsByAddress) {}
+    private record Transfer(int tick, BatchSelection.Source source, Map<String, BitSet> destinationsByAddress) {}
 
     SpilledOutboxSender(Environment environment, LongSupplier queueLimitBytes, FrameSink sink) {
         this.queueLimitBytes = queueLimitBytes;
@@ -45,7 +45,7 @@ final class SpilledOutboxSender {
     }
 
     /** A repeated request for an outbox that is still queued causes no second read. */
-    void addTransfer(String address, int tick, BatchFrames.Source source, int[] destinations) {
+    void addTransfer(String address, int tick, BatchSelection.Source source, int[] destinations) {
         BitSet pending = transfers
                 .computeIfAbsent(new Key(tick, source.shard()), _ -> new Transfer(tick, source, new TreeMap<>()))
                 .destinationsByAddress()
@@ -107,10 +107,13 @@ final class SpilledOutboxSender {
     }
 
     private void sendFrames(Transfer transfer, Outbox outbox) {
-        List<BatchFrames.Source> sources =
-                List.of(new BatchFrames.Source(transfer.source().shard(), outbox));
+        List<BatchSelection.Source> sources =
+                List.of(new BatchSelection.Source(transfer.source().shard(), outbox));
         transfer.destinationsByAddress()
                 .forEach((address, destinations) -> sink.sendFrame(
-                        address, transfer.tick(), sources, destinations.stream().toArray()));
+                        address,
+                        transfer.tick(),
+                        BatchSelection.selectBatches(
+                                sources, destinations.stream().toArray())));
     }
 }

@@ -12,9 +12,11 @@ import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.TickSource;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
+import io.tickgraph.storage.ShardSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,21 +40,21 @@ public final class TickExchange implements TickSource {
     private final Runnable onFramesSent;
 
     private final SignalHeap heap;
-    private final int shardCount;
+
+    /** By shard, the size of its last manifest. */
+    private final int[] expectedBatchCounts;
 
     private final BatchSender sender;
     private final FrameRelay relay;
     private final BatchFetcher fetcher;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
-    private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
+    private final TreeMap<Integer, TickInboxes> inboxesByTick = new TreeMap<>();
 
-    /** The tick that each shard executes after each of its ticks. */
-    private final Map<Step, ReleasedTick> successors = new HashMap<>();
+    /** The tick that each shard executes after each of its ticks, by {@link #encodeStep}. */
+    private final Long2ObjectMap<ReleasedTick> successors = new Long2ObjectOpenHashMap<>();
 
     /** A report precedes its tick's frames, so it states the time that the previous tick's took. */
     private long lastEncodeNanos;
-
-    private record Step(int shard, int previousTick) {}
 
     public TickExchange(
             Environment environment,
@@ -70,7 +72,7 @@ public final class TickExchange implements TickSource {
         this.executors = executors;
         this.onInputsArrived = onInputsArrived;
         this.onFramesSent = onFramesSent;
-        shardCount = run.spec().getShardCount();
+        expectedBatchCounts = new int[run.spec().getShardCount()];
         sender = new BatchSender(
                 environment,
                 run,
@@ -78,7 +80,7 @@ public final class TickExchange implements TickSource {
                 heap::getSendQueueLimitBytes,
                 heap::hasSpillFiles,
                 this::findPrimary,
-                this::receiveLocalOutboxes);
+                this::receiveLocalBatches);
         relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame, onFramesSent);
         fetcher = new BatchFetcher(environment, run, coordinator, peers, this::findMissingBatches);
     }
@@ -94,14 +96,15 @@ public final class TickExchange implements TickSource {
         });
         for (Order.ShardRelease manifest : release.shards()) {
             released.addManifest(manifest, release.setupGlobals());
-            successors.put(new Step(manifest.shard(), manifest.previousTick()), released);
+            expectedBatchCounts[manifest.shard()] = manifest.sources().getSize();
+            successors.put(encodeStep(manifest.shard(), manifest.previousTick()), released);
         }
         finishIfExecuted(released);
         release.shards().forEach(manifest -> onInputsArrived.accept(manifest.shard()));
         if (relay.isEnabled(release.relayVersion())
                 && release.shards().stream()
                         .anyMatch(manifest -> !getInboxes(release.tick() - 1)
-                                .apply(manifest.shard())
+                                .getInbox(manifest.shard())
                                 .containsAll(manifest.sources()))) {
             fetcher.rerouteLateFrames(release.tick() - 1);
         }
@@ -145,8 +148,8 @@ public final class TickExchange implements TickSource {
     public void dropCommittedTicks() {
         Map<Integer, ReleasedTick> committed = releases.headMap(coordinator.getCommittedTick(), true);
         for (ReleasedTick released : committed.values()) {
-            released.manifests.forEach(
-                    (shard, manifest) -> successors.remove(new Step(shard, manifest.previousTick())));
+            released.visitManifests(
+                    manifest -> successors.remove(encodeStep(manifest.shard(), manifest.previousTick())));
         }
         committed.clear();
         inboxesByTick.headMap(coordinator.getCommittedTick()).clear();
@@ -156,34 +159,36 @@ public final class TickExchange implements TickSource {
 
     /** The batches of a dropped inbox are fetched again. */
     public void dropUnreadableInboxes() {
-        inboxesByTick.values().forEach(inboxes -> inboxes.values().removeIf(Inbox::hasUnreadableBatch));
+        inboxesByTick.values().forEach(TickInboxes::removeUnreadableInboxes);
     }
 
     public void visitBuffers(Consumer<SpillableBytes> visitor) {
-        inboxesByTick.values().forEach(inboxes -> inboxes.values().forEach(inbox -> inbox.visitBuffers(visitor)));
+        inboxesByTick.values().forEach(inboxes -> inboxes.visitBuffers(visitor));
         sender.visitBuffers(visitor);
     }
 
     @Override
     public @Nullable ReadyTick findReadyTick(int shard, int previousTick) {
-        ReleasedTick released = successors.get(new Step(shard, previousTick));
+        ReleasedTick released = successors.get(encodeStep(shard, previousTick));
         if (released == null) {
             return null;
         }
-        Inbox inbox = getInboxes(released.tick - 1).apply(shard);
-        BitSet sources = released.getSources(shard);
+        Inbox inbox = getInboxes(released.tick - 1).getInbox(shard);
+        ShardSet sources = released.getSources(shard);
+        if (!inbox.containsAll(sources)) {
+            return null;
+        }
+        Inbox.Content content = inbox.getContent();
         Supplier<long[]> setupLog = released.createSetupLogEncoder(shard);
-        return inbox.containsAll(sources)
-                ? new ReadyTick(
-                        released.tick, () -> inbox.assembleInputs(released.globals, setupLog.get(), sources, heap))
-                : null;
+        return new ReadyTick(
+                released.tick, () -> content.assembleInputs(released.globals, setupLog.get(), sources, heap));
     }
 
     @Override
     public void handleOutbox(int shard, int tick) {
-        Map<Integer, Inbox> consumed = inboxesByTick.get(tick - 1);
+        TickInboxes consumed = inboxesByTick.get(tick - 1);
         if (consumed != null) {
-            consumed.remove(shard);
+            consumed.removeInbox(shard);
         }
         LoadedShard primary = findPrimary(shard);
         if (tick < coordinator.getCommittedTick() || primary == null) {
@@ -193,7 +198,7 @@ public final class TickExchange implements TickSource {
         // A large outbox is sent at once, so that its transfer overlaps the execution of other shards.
         if (released == null
                 || !released.unreportedShards.get(shard)
-                || BatchSender.isLarge(primary.getOutboxes(tick, tick).get(tick))) {
+                || BatchSender.isLarge(primary.findOutbox(tick))) {
             var source = new BitSet();
             source.set(shard);
             sender.sendOutboxes(tick, source);
@@ -244,28 +249,32 @@ public final class TickExchange implements TickSource {
     }
 
     private void receiveFrame(PeerMessage.Batches batches) {
-        if (batches.sources().length > 0 && batches.tick() >= coordinator.getCommittedTick() && !heap.isOverflowing()) {
-            heap.recordAllocation(BatchFrames.decode(batches, getInboxes(batches.tick())));
-            notifyCompleteInboxes(batches.tick(), batches.destinations());
+        byte[] data = batches.data().toArray();
+        if (data.length > 0 && batches.tick() >= coordinator.getCommittedTick() && !heap.isOverflowing()) {
+            BatchFrames.decode(data, getInboxes(batches.tick()));
+            heap.recordAllocation(data.length);
+            notifyCompleteInboxes(batches.tick());
         }
     }
 
-    private void receiveLocalOutboxes(int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+    private void receiveLocalBatches(int tick, BatchSelection selection) {
         if (tick >= coordinator.getCommittedTick()) {
-            BatchFrames.transferLocally(outboxes, destinations, getInboxes(tick));
-            notifyCompleteInboxes(tick, destinations);
+            BatchFrames.transferLocally(selection, getInboxes(tick));
+            notifyCompleteInboxes(tick);
         }
     }
 
-    private void notifyCompleteInboxes(int tick, int[] destinations) {
+    private void notifyCompleteInboxes(int tick) {
         fetcher.recordProgress();
+        TickInboxes inboxes = getInboxes(tick);
+        BitSet shards = inboxes.takeChangedShards();
         ReleasedTick consumer = releases.get(tick + 1);
-
-        Map<Integer, Inbox> inboxes = inboxesByTick.getOrDefault(tick, Map.of());
-        for (Integer shard : destinations) {
-            Order.ShardRelease manifest = consumer == null ? null : consumer.manifests.get(shard);
-            Inbox inbox = inboxes.get(shard);
-            if (consumer != null && manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
+        if (consumer == null) {
+            return;
+        }
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            Order.ShardRelease manifest = consumer.findManifest(shard);
+            if (manifest != null && inboxes.getInbox(shard).containsAll(manifest.sources())) {
                 consumer.recordReadyShard(shard, environment.getNanos());
                 onInputsArrived.accept(shard);
             }
@@ -278,9 +287,9 @@ public final class TickExchange implements TickSource {
             LoadedShard primary = findPrimary(shard);
             ReleasedTick released = primary == null
                     ? null
-                    : successors.get(new Step(shard, primary.getPosition().tick()));
+                    : successors.get(encodeStep(shard, primary.getPosition().tick()));
             if (released != null) {
-                Inbox inbox = getInboxes(released.tick - 1).apply(shard);
+                Inbox inbox = getInboxes(released.tick - 1).getInbox(shard);
                 missing.add(new BatchFetcher.MissingBatches(
                         released.tick - 1, shard, inbox.getMissingSources(released.getSources(shard))));
             }
@@ -288,13 +297,15 @@ public final class TickExchange implements TickSource {
         return missing;
     }
 
+    private static long encodeStep(int shard, int previousTick) {
+        return ((long) previousTick << Integer.SIZE) | shard;
+    }
+
     private @Nullable LoadedShard findPrimary(int shard) {
         return coordinator.getPlacement().hasRole(shard, Role.PRIMARY) ? executors.apply(shard) : null;
     }
 
-    /** Returns the function that finds or creates a shard's inbox for the batches of {@code tick}. */
-    private IntFunction<Inbox> getInboxes(int tick) {
-        Map<Integer, Inbox> inboxes = inboxesByTick.computeIfAbsent(tick, _ -> new HashMap<>());
-        return shard -> inboxes.computeIfAbsent(shard, _ -> new Inbox(shardCount));
+    private TickInboxes getInboxes(int tick) {
+        return inboxesByTick.computeIfAbsent(tick, _ -> new TickInboxes(expectedBatchCounts));
     }
 }

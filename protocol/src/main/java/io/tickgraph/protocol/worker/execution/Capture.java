@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker.execution;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.SnapshotBlob;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Locale;
@@ -23,13 +24,18 @@ record Capture(
         }
     }
 
-    /** Writes a checkpoint file, or fails before its end marker if memory is corrupt. Runs in a task. */
+    /** Writes a checkpoint or a snapshot, or fails before its end marker if memory is corrupt. Runs in a task. */
     void writeTo(OutputStream output) throws IOException {
         CheckpointFile.Header header = results.readHeader();
-        CheckpointFile.writeCheckpoint(output, header, stateOutput -> {
+        CheckpointFile.StateWriter writeState = stateOutput -> {
             verifyTopology.run();
             results.verifyRows(header);
             checkDigest(state.writeTo(stateOutput), results.digest());
-        });
+        };
+        if (header.runKey() == CheckpointFile.SNAPSHOT_RUN_KEY) {
+            SnapshotBlob.writeSnapshot(output, header, writeState);
+        } else {
+            CheckpointFile.writeCheckpoint(output, header, writeState);
+        }
     }
 }

@@ -5,8 +5,8 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -48,8 +48,8 @@ final class CheckpointSchedule {
         this.store = store;
     }
 
-    /** Returns the most overdue of {@code candidates}, whose executors are ahead of their checkpoints. */
-    Optional<Integer> findDueShard(Map<Integer, LoadedShard> candidates) {
+    /** Returns the due ones of {@code candidates}, whose executors are ahead of their checkpoints, the most overdue first. */
+    List<Integer> listDueShards(Map<Integer, LoadedShard> candidates) {
         var urgencies = new TreeMap<Integer, Double>();
         var joiningShards = new HashSet<Integer>();
         boolean startsRound = false;
@@ -69,7 +69,10 @@ final class CheckpointSchedule {
         if (startsRound && roundShards.isEmpty()) {
             roundShards.addAll(joiningShards);
         }
-        return urgencies.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+        return urgencies.entrySet().stream()
+                .sorted(Map.Entry.<Integer, Double>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     void recordCapture(int shard) {

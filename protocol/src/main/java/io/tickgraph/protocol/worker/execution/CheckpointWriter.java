@@ -8,7 +8,6 @@ import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
-import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -16,6 +15,7 @@ import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +24,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checkpoints this worker's executors, one at a time and within the byte budget, most overdue first. A checkpoint is
- * installed only once its tick is committed, since it replaces the log before it.
+ * installed only once its tick is committed and verified, since it replaces the log before it.
  */
 public final class CheckpointWriter {
+    private static final int FREE_BYTES_PER_DEFERRED_BYTE = 3;
+
     private final TaskScope scope;
     private final RunDescription run;
     private final CoordinatorView coordinator;
@@ -40,6 +43,10 @@ public final class CheckpointWriter {
     private final RunDirectory directory;
     private final CheckpointSchedule schedule;
     private final Map<Integer, Pending> pendingByShard = new TreeMap<>();
+
+    /** The shards that were due at the last scan, which is repeated after each poll instead of each checkpoint. */
+    private final ArrayDeque<Integer> dueShards = new ArrayDeque<>();
+
     private long nextWriteNanos;
 
     /** The states of a checkpoint before its installation, in order. */
@@ -73,6 +80,11 @@ public final class CheckpointWriter {
 
     /** Installs the checkpoints that have become committed, and starts the next one if a shard is due. */
     public void advanceCheckpoints() {
+        dueShards.clear();
+        continueCheckpoints();
+    }
+
+    private void continueCheckpoints() {
         boolean canWrite = scope.getNanos() - nextWriteNanos >= 0
                 && coordinator.getCommittedTick() < run.spec().finalTick();
         for (int shard : List.copyOf(pendingByShard.keySet())) {
@@ -88,7 +100,15 @@ public final class CheckpointWriter {
             }
         }
         if (canWrite) {
-            schedule.findDueShard(findCandidates()).ifPresent(this::startCheckpoint);
+            while (!dueShards.isEmpty() && findCandidate(dueShards.getFirst()) == null) {
+                dueShards.removeFirst();
+            }
+            if (dueShards.isEmpty()) {
+                dueShards.addAll(schedule.listDueShards(findCandidates()));
+            }
+            if (!dueShards.isEmpty()) {
+                startCheckpoint(dueShards.removeFirst());
+            }
         }
     }
 
@@ -100,24 +120,39 @@ public final class CheckpointWriter {
     }
 
     private Map<Integer, LoadedShard> findCandidates() {
-        LocalPlacement placement = coordinator.getPlacement();
         var candidates = new LinkedHashMap<Integer, LoadedShard>();
-        for (int shard : placement.memberShards) {
-            ShardRunner runner = runners.apply(shard);
-            LoadedShard loaded = runner.findLoaded();
-            Replica replica = store.getReplica(shard);
-            if (loaded != null
-                    && runner.canCapture()
-                    && !isRebuildingHeavyShard(shard, loaded)
-                    && !placement.hasRole(shard, Role.AUDITOR)
-                    && !pendingByShard.containsKey(shard)
-                    && replica.hasStableCheckpoint(replica.getCheckpoint())
-                    && loaded.getPosition().tick() > replica.getCheckpoint().tick()
-                    && store.hasRoomForRows(shard, loaded.countUnsealedRowBytes())) {
+        for (int shard : coordinator.getPlacement().memberShards) {
+            LoadedShard loaded = findCandidate(shard);
+            if (loaded != null) {
                 candidates.put(shard, loaded);
             }
         }
         return candidates;
+    }
+
+    /** Returns the executor of {@code shard} if it can be checkpointed now. */
+    private @Nullable LoadedShard findCandidate(int shard) {
+        ShardRunner runner = runners.apply(shard);
+        LoadedShard loaded = runner.findLoaded();
+        Replica replica = store.getReplica(shard);
+        boolean isCandidate = loaded != null
+                && runner.canCapture()
+                && !isRebuildingHeavyShard(shard, loaded)
+                && hasRoomForDeferredFile(shard)
+                && !coordinator.getPlacement().hasRole(shard, Role.AUDITOR)
+                && !pendingByShard.containsKey(shard)
+                && replica.hasStableCheckpoint(replica.getCheckpoint())
+                && loaded.getPosition().tick() > replica.getCheckpoint().tick()
+                && store.hasRoomForRows(shard, loaded.countUnsealedRowBytes());
+        return isCandidate ? loaded : null;
+    }
+
+    /** The file of a shard with deferred ticks stays beside its predecessor for long, and the run has reserved disk for only one. */
+    private boolean hasRoomForDeferredFile(int shard) {
+        return !coordinator.hasDeferredTicks(shard)
+                || pendingByShard.isEmpty()
+                || directory.getFreeBytes()
+                        > FREE_BYTES_PER_DEFERRED_BYTE * run.spec().stateBytes()[shard];
     }
 
     /** A replay changes state far faster than a paced write drains the capture's undo logs; see journal/heavy-recovery.md. */
@@ -145,7 +180,7 @@ public final class CheckpointWriter {
                 position -> {
                     pendingByShard.put(shard, new Uncommitted(file, position));
                     capture.release().accept(Optional.empty());
-                    advanceCheckpoints();
+                    continueCheckpoints();
                 },
                 failure -> {
                     pendingByShard.remove(shard);
@@ -183,7 +218,7 @@ public final class CheckpointWriter {
         };
         if (!replica.contains(written.position())) {
             discard.run();
-        } else if (written.position().tick() <= coordinator.getCommittedTick() && !isBeingDownloaded.test(shard)) {
+        } else if (written.position().tick() <= coordinator.getVerifiedTick(shard) && !isBeingDownloaded.test(shard)) {
             pendingByShard.put(shard, new Sealing());
             scope.submit(
                     Environment.Lane.DISK,

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.protocol.Environment;
@@ -9,7 +10,7 @@ import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
-import java.util.BitSet;
+import io.tickgraph.storage.ShardSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,13 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         long startNanos = clock.getNanos();
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs().get();
-        executor.setCrossChecking(request.record() != null && run.spec().replaysAll());
+        executor.setCrossChecking(
+                request.record() != null && run.spec().getPolicy().checksDeterminism());
         loaded.setupRepeater.repeatRounds(inputs.readSetupLog(), executor);
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);
+        checkDestinations(shard, outbox, run.spec().getShardCount());
         var output = new RetainedRows(request.tick(), result.output());
         var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
         var consumed =
@@ -49,17 +52,12 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
             var header = new LogRecord.Header(shard, run.generation().generation(), request.previous(), position);
             record = inputs.finishRecord(run.runKey(), header);
         }
-        var destinations = new BitSet(outbox.getShardCount());
-        for (int destination = 0; destination < outbox.getShardCount(); destination++) {
-            if (outbox.getSizeBytes(destination) > 0) {
-                destinations.set(destination);
-            }
-        }
+
         var report = new Report.ShardReport(
                 shard,
                 request.previous().hash(),
                 Report.ShardReport.hashGlobals(inputs.getGlobals()),
-                new Frontier.Shard(position, result.digest(), result.nextWakeTick(), destinations),
+                new Frontier.Shard(position, result.digest(), result.nextWakeTick(), ShardSet.of(outbox.peers())),
                 result.contributions(),
                 sent,
                 consumed,
@@ -70,6 +68,17 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
                 request.earlyNanos(),
                 clock.getNanos() - startNanos);
         return new ExecutedTick(report, outbox, output, record);
+    }
+
+    /** The event loops of this worker and of the coordinator use the destinations as indexes. */
+    private static void checkDestinations(int shard, BatchSet outbox, int shardCount) {
+        int previous = -1;
+        for (int destination : outbox.peers()) {
+            if (destination <= previous || destination >= shardCount) {
+                throw new CorruptStateException(shard, "destinations of the outbox");
+            }
+            previous = destination;
+        }
     }
 
     long getHeapBytes() {

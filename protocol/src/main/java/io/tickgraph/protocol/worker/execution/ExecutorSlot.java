@@ -80,6 +80,11 @@ final class ExecutorSlot {
         return state == State.IDLE;
     }
 
+    /** Returns whether a task, which may be the load, is queued or running. */
+    boolean hasTask() {
+        return pendingTask != null;
+    }
+
     boolean lacksMemory() {
         return state == State.OUT_OF_MEMORY;
     }
@@ -195,6 +200,13 @@ final class ExecutorSlot {
         return pendingTask != null
                 && (includesTickWork || !pendingTask.isTickWork())
                 && pendingTask.tryMove(environment);
+    }
+
+    /** Offers the task to the compute threads too, if no thread has started it. */
+    void promoteQueuedTask() {
+        if (pendingTask != null) {
+            pendingTask.queueOnLane(environment, Environment.Lane.COMPUTE);
+        }
     }
 
     private <T> Callable<T> beginTask(Callable<T> task) {

@@ -3,13 +3,15 @@ package io.tickgraph.protocol.worker.execution;
 import io.tickgraph.protocol.Environment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Verifies the graph copies of one run's primaries, whose records enter the log only afterwards. A copy is immutable, so
- * ticks continue meanwhile. One task at a time reads all requested copies. See journal/bug-known-k2-graph-copy-flip.md.
+ * Verifies the graph copies of one run's primaries. A copy is immutable and only commits wait for its check, so one task at a
+ * time reads all requested copies between the ticks. See journal/graph-copy-check.md.
  */
 public final class GraphVerifier {
     /** Limits verification to about a tenth of a core, since CRC32C reads 10 bytes per nanosecond. */
@@ -21,7 +23,10 @@ public final class GraphVerifier {
     private final Environment environment;
     private final List<Request> requests = new ArrayList<>();
     private long nextStartNanos;
-    private boolean isRunning;
+
+    /** The lanes that have a task. An expedited one does not wait for one that may be starved. */
+    private final Set<Environment.Lane> busyLanes = EnumSet.noneOf(Environment.Lane.class);
+
     private boolean isExpedited;
     private boolean isTimerSet;
 
@@ -44,19 +49,21 @@ public final class GraphVerifier {
         startTaskIfDue();
     }
 
-    /** Starts the waiting requests without regard to the rate limit. */
+    /** Starts the waiting requests without regard to the rate limit, and at a priority above that of ticks. */
     void expediteRequests() {
         isExpedited = !requests.isEmpty();
         startTaskIfDue();
     }
 
     private void startTaskIfDue() {
-        if (isRunning || requests.isEmpty()) {
+        // Model code can block all compute threads, and paced checkpoints all disk threads.
+        Environment.Lane lane = isExpedited ? Environment.Lane.LOG : Environment.Lane.MEMORY_CHECK;
+        if (requests.isEmpty() || busyLanes.contains(lane)) {
             return;
         }
         long delayNanos = nextStartNanos - environment.getNanos();
         if (isExpedited || delayNanos <= 0) {
-            startTask();
+            startTask(lane);
         } else if (!isTimerSet) {
             isTimerSet = true;
             environment.schedule(delayNanos, () -> {
@@ -66,11 +73,10 @@ public final class GraphVerifier {
         }
     }
 
-    /** The task has the lane of log appends, because model code can block all compute threads. */
-    private void startTask() {
+    private void startTask(Environment.Lane lane) {
         List<Request> batch = List.copyOf(requests);
         requests.clear();
-        isRunning = true;
+        busyLanes.add(lane);
         isExpedited = false;
         nextStartNanos = environment.getNanos()
                 + Math.min(
@@ -78,10 +84,10 @@ public final class GraphVerifier {
                         MAX_INTERVAL_FACTOR * environment.getSettings().worker().verificationIntervalNanos());
         batch.forEach(request -> request.onStart().run());
         environment.submit(
-                Environment.Lane.LOG,
+                lane,
                 () -> batch.stream().map(GraphVerifier::verifyCopy).toList(),
-                failures -> finishTask(batch, failures),
-                failure -> finishTask(batch, Collections.nCopies(batch.size(), Optional.of(failure))));
+                failures -> finishTask(lane, batch, failures),
+                failure -> finishTask(lane, batch, Collections.nCopies(batch.size(), Optional.of(failure))));
     }
 
     private static Optional<Throwable> verifyCopy(Request request) {
@@ -93,11 +99,11 @@ public final class GraphVerifier {
         }
     }
 
-    private void finishTask(List<Request> batch, List<Optional<Throwable>> failures) {
+    private void finishTask(Environment.Lane lane, List<Request> batch, List<Optional<Throwable>> failures) {
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index).onFinished().accept(failures.get(index));
         }
-        isRunning = false;
+        busyLanes.remove(lane);
         startTaskIfDue();
     }
 }

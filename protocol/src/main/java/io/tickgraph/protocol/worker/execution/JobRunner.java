@@ -9,17 +9,20 @@ import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.Outbox;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +74,7 @@ public final class JobRunner {
         this.directory = directory;
         this.snapshots = snapshots;
         this.runners = runners;
-        setupRunner = new SetupRunner(run.spec().awaitsStandbys(), heap, runners);
+        setupRunner = new SetupRunner(run.spec().getPolicy().verifiesEveryTick(), heap, runners);
     }
 
     public void handleRequest(Order.JobRequest request) {
@@ -104,6 +107,14 @@ public final class JobRunner {
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
             case Job.Setup _ -> runSetupRound(key, request);
+            case Job.DescribeOutbox _ ->
+                runner.runExclusively(
+                        loaded -> createOutboxTask(
+                                loaded,
+                                request.shards().getFirst(),
+                                request.positionTicks().getFirst()),
+                        values -> values.ifPresentOrElse(sendValues, forget),
+                        forget);
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> () -> {
@@ -127,10 +138,20 @@ public final class JobRunner {
                         outputs.forEach(output -> visitor.accept(output.rows().data())));
     }
 
-    /** Keeps only one large result at a time. */
+    /** The result is empty for a delayed request, whose outbox has been dropped. */
+    private static Callable<Optional<long[]>> createOutboxTask(LoadedShard loaded, int shard, int tick) {
+        Optional<Outbox> outbox = Optional.ofNullable(loaded.findOutbox(tick));
+        return () -> outbox.map(Outbox::readBatches)
+                .map(batches -> Job.DescribeOutbox.encodeValues(
+                        TickHashes.hashBatches(batches, shard, true), Arrays.stream(batches.peers())));
+    }
+
+    /** Keeps only one large result at a time, and no terms of earlier rounds, which have ended. */
     private void runSetupRound(Key key, Order.JobRequest request) {
         results.values()
-                .removeIf(result -> result.isPresent() && result.get().values().length > MAX_REMEMBERED_VALUE_COUNT);
+                .removeIf(result -> result.isPresent()
+                        && result.get().values().length
+                                > (result.get().jobId() < key.jobId() ? 0 : MAX_REMEMBERED_VALUE_COUNT));
         setupRunner.startRound(
                 key.sender(),
                 request,

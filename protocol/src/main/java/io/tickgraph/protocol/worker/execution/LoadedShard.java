@@ -15,8 +15,6 @@ import io.tickgraph.storage.ResidentBlobs;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,17 +30,13 @@ public final class LoadedShard implements AutoCloseable {
 
     private final int loadedTick;
 
-    /** The outboxes from the committed tick on, and always the last one. */
-    private final TreeMap<Integer, Outbox> outboxes = new TreeMap<>();
+    /** From the committed tick on, and always the last one. */
+    private final RetainedTicks retainedTicks = new RetainedTicks();
 
-    private final TreeMap<Integer, Report.ShardReport> uncommittedReports = new TreeMap<>();
     private final ArrayDeque<RetainedRows> unsealedRows = new ArrayDeque<>();
 
-    /** The records of executed ticks, which enter the log once their state and then the graph copy have been verified. */
+    /** The records of executed ticks, which enter the log once the state has been verified. */
     private final ArrayDeque<LogRecord> unverifiedRecords = new ArrayDeque<>();
-
-    /** The last tick whose state has been verified. */
-    private int stateVerifiedTick = -1;
 
     private LogPosition position;
     private LogPosition verifiedPosition;
@@ -84,7 +78,7 @@ public final class LoadedShard implements AutoCloseable {
                 + header.outputs().stream()
                         .mapToLong(chunk -> chunk.rows().length)
                         .sum();
-        outboxes.put(position.tick(), new Outbox(header.outbox()));
+        retainedTicks.addEntry(new RetainedTicks.Entry(position.tick(), new Outbox(header.outbox()), null));
     }
 
     public LogPosition getPosition() {
@@ -92,7 +86,10 @@ public final class LoadedShard implements AutoCloseable {
     }
 
     public void visitBuffers(Consumer<SpillableBytes> visitor) {
-        outboxes.reversed().values().forEach(outbox -> visitor.accept(outbox.data()));
+        retainedTicks
+                .getEntries()
+                .reversed()
+                .forEach(entry -> visitor.accept(entry.outbox().data()));
         unsealedRows.forEach(rows -> visitor.accept(rows.data()));
         CapturedResults captured = capturedResults;
         if (captured != null) {
@@ -101,7 +98,8 @@ public final class LoadedShard implements AutoCloseable {
     }
 
     public boolean hasUnreadableBuffer() {
-        return outboxes.values().stream().anyMatch(outbox -> outbox.data().isUnreadable())
+        return retainedTicks.getEntries().stream()
+                        .anyMatch(entry -> entry.outbox().data().isUnreadable())
                 || unsealedRows.stream().anyMatch(rows -> rows.data().isUnreadable());
     }
 
@@ -116,12 +114,18 @@ public final class LoadedShard implements AutoCloseable {
         return lastTickBytes;
     }
 
-    public SortedMap<Integer, Outbox> getOutboxes(int firstTick, int lastTick) {
-        return outboxes.subMap(firstTick, true, lastTick, true);
+    public List<RetainedTicks.Entry> getRetainedTicks(int firstTick, int lastTick) {
+        return retainedTicks.getEntries(firstTick, lastTick);
+    }
+
+    public @Nullable Outbox findOutbox(int tick) {
+        RetainedTicks.Entry entry = retainedTicks.findEntry(tick);
+        return entry == null ? null : entry.outbox();
     }
 
     public Report.@Nullable ShardReport findReport(int tick) {
-        return uncommittedReports.get(tick);
+        RetainedTicks.Entry entry = retainedTicks.findEntry(tick);
+        return entry == null ? null : entry.report();
     }
 
     public boolean hasUnverifiedRecords() {
@@ -189,9 +193,9 @@ public final class LoadedShard implements AutoCloseable {
             unverifiedRecords.add(executed.record());
         }
         digest = report.result().digest();
-        outboxes.put(position.tick(), new Outbox(executed.outbox()));
+        retainedTicks.addEntry(new RetainedTicks.Entry(position.tick(), new Outbox(executed.outbox()), report));
         lastTickBytes = executed.getHeapBytes();
-        uncommittedReports.put(position.tick(), report);
+
         if (report.outputBytes() > 0) {
             unsealedRows.add(executed.output());
             rowGrowthBytes += report.outputBytes();
@@ -205,23 +209,6 @@ public final class LoadedShard implements AutoCloseable {
         return List.copyOf(unverifiedRecords);
     }
 
-    boolean needsStateVerification() {
-        return hasUnverifiedRecords() && stateVerifiedTick < position.tick();
-    }
-
-    void recordStateVerification() {
-        stateVerifiedTick = position.tick();
-    }
-
-    int getStateVerifiedTick() {
-        return stateVerifiedTick;
-    }
-
-    /** Returns whether a record up to {@code lastTick} has not entered the log. */
-    boolean hasUnverifiedRecords(int lastTick) {
-        return hasUnverifiedRecords() && verifiedPosition.tick() < lastTick;
-    }
-
     /** Removes the oldest unverified record, which the caller appends to the log. */
     LogRecord takeVerifiedRecord() {
         LogRecord record = unverifiedRecords.removeFirst();
@@ -231,18 +218,12 @@ public final class LoadedShard implements AutoCloseable {
 
     /** For an executor that only checks the log, and so is never captured or promoted. */
     void dropAllResults() {
-        outboxes.clear();
-        uncommittedReports.clear();
+        retainedTicks.dropTicksBefore(Integer.MAX_VALUE);
         unsealedRows.clear();
     }
 
     void dropObsoleteResults(int committedTick, int sealedTick) {
-        while (outboxes.firstKey() < Math.min(committedTick, position.tick())) {
-            outboxes.pollFirstEntry();
-        }
-        while (!uncommittedReports.isEmpty() && uncommittedReports.firstKey() <= committedTick) {
-            uncommittedReports.pollFirstEntry();
-        }
+        retainedTicks.dropTicksBefore(Math.min(committedTick, position.tick()));
         while (!unsealedRows.isEmpty() && unsealedRows.getFirst().tick() <= sealedTick) {
             rowGrowthBytes -= unsealedRows.removeFirst().data().getSizeBytes();
         }
@@ -256,7 +237,12 @@ public final class LoadedShard implements AutoCloseable {
             rowGrowthBytes = 0;
         }
         var results = new CapturedResults(
-                runKey, shard, position, digest, outboxes.lastEntry().getValue(), getUnsealedRows());
+                runKey,
+                shard,
+                position,
+                digest,
+                retainedTicks.getEntries().getLast().outbox(),
+                getUnsealedRows());
         capturedResults = results;
         return () -> {
             StateCapture opened = executor.captureState(isSnapshot);

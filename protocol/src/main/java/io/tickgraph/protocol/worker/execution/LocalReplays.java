@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -16,9 +17,10 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Reproduces the ticks of the primaries that have no standby, in this worker's second JVM. Where memory and heap are spare, a
- * second executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
- * from its checkpoint and log in the other JVM, which takes no further memory.
+ * Reproduces the ticks of the primaries that have no standby, with this worker's second program, which for a jar is another JVM.
+ * Where memory and heap are spare, a second executor follows the shard's log. Otherwise the primary is periodically
+ * <em>swapped</em>: it is discarded and rebuilt from its checkpoint and log with the other program, which takes no further memory.
+ * If the policy allows deferral, a heavy primary is swapped only for the coordinator's {@link CoordinatorView#getDueTick due tick}.
  *
  * <p>Static state is equal in both JVMs if they have no other order of shards. For a {@link CoordinatorView#needsRepetition
  * repeated} shard, one of them therefore executes each tick twice, after a rebuild of the second executor or a further swap.
@@ -31,6 +33,7 @@ public final class LocalReplays {
     private static final long MAX_ROUND_INTERVAL_NANOS = 10 * SECOND_NANOS;
 
     private final Environment environment;
+    private final RunSpec spec;
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final MemoryBudget memory;
@@ -79,10 +82,20 @@ public final class LocalReplays {
             return coordinator.needsRepetition(shard) ? Math.min(tick, repeatedTick) : tick;
         }
 
+        boolean isDeferred() {
+            return spec.getPolicy().allowsDeferral() && spec.isHeavy(shard) && runner.lacksMemory();
+        }
+
+        /** Returns the tick that a rebuild which starts now must reproduce. */
+        int selectRebuildTick() {
+            int lastTick = store.getReplica(shard).getLastPosition().tick();
+            return isDeferred() ? Math.min(lastTick, coordinator.getDueTick()) : lastTick;
+        }
+
         boolean needsRebuild(int tick) {
             return coordinator.needsLocalReplay(shard)
                     && (runner.lacksMemory() || coordinator.needsRepetition(shard))
-                    && tick > Math.max(coordinator.getCommittedTick(), findReproducedTick())
+                    && tick > Math.max(coordinator.getVerifiedTick(shard), LocalReplays.this.findReproducedTick(shard))
                     && tick <= store.getReplica(shard).getLastPosition().tick();
         }
 
@@ -141,6 +154,7 @@ public final class LocalReplays {
 
     public LocalReplays(
             Environment environment,
+            RunSpec spec,
             CoordinatorView coordinator,
             ReplicaStore store,
             MemoryBudget memory,
@@ -149,6 +163,7 @@ public final class LocalReplays {
             IntFunction<ShardRunner> primaryRunners,
             IntFunction<ShardRunner> createReplayRunner) {
         this.environment = environment;
+        this.spec = spec;
         this.coordinator = coordinator;
         this.store = store;
         this.memory = memory;
@@ -159,10 +174,22 @@ public final class LocalReplays {
         nextRoundNanos = environment.getNanos();
     }
 
-    /** Returns the last tick of {@code shard} that both JVMs have executed, or -1. */
+    /**
+     * Returns the last tick of {@code shard} that both programs have executed, or -1. A deferred tick is also verified by the
+     * replay of a takeover or a restart, since another process has recorded it.
+     */
     public int findReproducedTick(int shard) {
         ShardReplay replay = replaysByShard.get(shard);
-        return replay == null ? -1 : replay.findReproducedTick();
+        int foreignTick = coordinator.hasDeferredTicks(shard)
+                ? Math.min(primaryRunners.apply(shard).findForeignReplayTick(), coordinator.getCommittedTick())
+                : -1;
+        return Math.max(foreignTick, replay == null ? -1 : replay.findReproducedTick());
+    }
+
+    /** Returns whether the ticks of {@code shard} are verified only by the swaps for due ticks. */
+    public boolean defersReplay(int shard) {
+        ShardReplay replay = replaysByShard.get(shard);
+        return replay != null && replay.isDeferred();
     }
 
     /** Returns the runners of the second executors. */
@@ -198,7 +225,7 @@ public final class LocalReplays {
         if (roundTicksByShard.isEmpty() && (nowNanos - nextRoundNanos >= 0 || coordinator.isBarrierAwaitingCommit())) {
             roundStartNanos = nowNanos;
             replaysByShard.forEach((shard, replay) -> {
-                int tick = store.getReplica(shard).getLastPosition().tick();
+                int tick = replay.selectRebuildTick();
                 if (replay.needsRebuild(tick)) {
                     roundTicksByShard.put(shard, tick);
                 }

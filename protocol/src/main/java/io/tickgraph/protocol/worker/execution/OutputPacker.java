@@ -7,7 +7,7 @@ import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.blob.LocalBlobs;
-import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Artifacts;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,7 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Packs output rows into one {@link Archive.OutputPart} per table, so that a client downloads only its tables. */
+/** Packs output rows into one {@link Artifacts.OutputPart} per table, so that a client downloads only its tables. */
 final class OutputPacker {
     record ShardRows(int shard, RetainedRows rows) {}
 
@@ -42,7 +42,7 @@ final class OutputPacker {
             }
         }
         return List.of(new Part(
-                Archive.OutputPart.ALL_TABLES,
+                Artifacts.OutputPart.ALL_TABLES,
                 target -> writeRecords(target, outputs, output -> output, (_, rows) -> rows)));
     }
 

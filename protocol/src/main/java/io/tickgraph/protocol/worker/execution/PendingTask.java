@@ -6,7 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** A task that may be queued on two lanes. The first thread that takes it executes it. */
+/** A task that may be queued on several lanes. The first thread that takes it executes it. */
 final class PendingTask<T> {
     private final Callable<T> task;
     private final boolean isTickWork;
@@ -55,8 +55,14 @@ final class PendingTask<T> {
         }
         isMoved = true;
         // A tick that one shard has executed may block another, so tick work could take all threads from the replays.
-        Environment.Lane lane = isTickWork ? Environment.Lane.BACKGROUND_COMPUTE : Environment.Lane.DISK;
-        startTask((work, success, failure) -> environment.submit(lane, work, success, failure));
+        queueOnLane(environment, isTickWork ? Environment.Lane.BACKGROUND_COMPUTE : Environment.Lane.DISK);
         return true;
+    }
+
+    /** Queues the task on {@code lane} too, unless it has started. */
+    void queueOnLane(Environment environment, Environment.Lane lane) {
+        if (!isTaken.get()) {
+            startTask((work, success, failure) -> environment.submit(lane, work, success, failure));
+        }
     }
 }

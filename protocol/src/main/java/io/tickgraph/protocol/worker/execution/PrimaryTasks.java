@@ -9,7 +9,6 @@ import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
@@ -18,13 +17,15 @@ final class PrimaryTasks {
     /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
     private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
 
+    /** A further task would cost a shorter tick more than its early work can hide. */
+    private static final long MIN_EARLY_WORK_TICK_NANOS = 100_000;
+
     private static final int NO_DEADLINE = Integer.MAX_VALUE;
 
     private final Environment environment;
     private final ReplicaStore store;
     private final TickSource ticks;
     private final VerificationQueue verifications;
-    private final GraphVerifier graphVerifier;
     private final ExecutorSlot slot;
     private final ShardFaults faults;
     private final int shard;
@@ -35,14 +36,8 @@ final class PrimaryTasks {
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
 
-    /** The last tick for whose record a commit or a successor waits. */
+    /** The last tick for whose commit a takeover or the end of the run waits. */
     private int urgentTick = -1;
-
-    /** From the request of a verification of the graph copy until its records are in the log. */
-    private boolean isVerifyingGraph;
-
-    /** The last tick that the running verification of the graph copy covers, or -1. */
-    private int graphVerificationTick = -1;
 
     PrimaryTasks(
             Environment environment,
@@ -50,7 +45,6 @@ final class PrimaryTasks {
             ShardLoader loader,
             TickSource ticks,
             VerificationQueue verifications,
-            GraphVerifier graphVerifier,
             ExecutorSlot slot,
             ShardFaults faults,
             int shard) {
@@ -58,7 +52,6 @@ final class PrimaryTasks {
         this.store = store;
         this.ticks = ticks;
         this.verifications = verifications;
-        this.graphVerifier = graphVerifier;
         this.slot = slot;
         this.faults = faults;
         this.shard = shard;
@@ -69,16 +62,20 @@ final class PrimaryTasks {
 
     void requestVerification() {
         LoadedShard loaded = slot.findLoaded();
-        if (loaded != null && loaded.needsStateVerification()) {
+        if (loaded != null && loaded.hasUnverifiedRecords()) {
             verificationDeadlineTick =
                     Math.min(verificationDeadlineTick, loaded.getPosition().tick() + 1);
-        } else if (loaded == null || !loaded.hasUnverifiedRecords()) {
+        } else {
             verifications.handleVerified(shard);
         }
     }
 
     boolean isVerificationOverdue(LoadedShard loaded) {
         return loaded.getPosition().tick() >= verificationDeadlineTick;
+    }
+
+    int getUrgentTick() {
+        return urgentTick;
     }
 
     boolean hasVerificationDeadline() {
@@ -93,11 +90,15 @@ final class PrimaryTasks {
         boolean hasNextTick = loaded.getPosition().tick() < run.spec().finalTick();
         if (ready != null) {
             executeTick(loaded, ready);
-        } else if (hasNextTick && loaded.needsPreparation()) {
+        } else if (hasNextTick && loaded.needsPreparation() && !isTooShortForEarlyWork(loaded)) {
             runEarlyWork(loaded);
         } else if (hasVerificationDeadline()) {
             verifyState(loaded);
         }
+    }
+
+    private static boolean isTooShortForEarlyWork(LoadedShard loaded) {
+        return loaded.hasExecutedLastTick() && loaded.getLastTickNanos() < MIN_EARLY_WORK_TICK_NANOS;
     }
 
     private void executeTick(LoadedShard loaded, TickSource.ReadyTick ready) {
@@ -110,7 +111,7 @@ final class PrimaryTasks {
                 () -> {
                     ExecutedTick executed = ExecutedTick.execute(environment, run, loaded, request);
                     heap.checkShardBytes(executed.outbox().data().length);
-                    if (run.spec().replaysAll()) {
+                    if (run.spec().getPolicy().checksDeterminism()) {
                         // Any difference from this result fails the run, so corrupt memory must not produce one. A
                         // later verification would be lost with the executor in a migration or a crash.
                         loaded.verifyMemory();
@@ -125,8 +126,8 @@ final class PrimaryTasks {
                     boolean isLarge = executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
                     if (verifications.addShard(shard, isUrgent || isLarge)) {
                         verificationDeadlineTick = ready.tick();
-                        urgentTick = isUrgent || !isLarge ? ready.tick() : urgentTick;
                     }
+                    urgentTick = isUrgent ? ready.tick() : urgentTick;
                     if (slot.findLoaded() != null) {
                         loaded.addTick(executed, false);
                         faults.recordExecutedTick(ready.tick());
@@ -161,70 +162,19 @@ final class PrimaryTasks {
                 failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
     }
 
-    /** Takes the next step toward logging all records, because the shard executes no tick until then. */
-    void flushRecords(LoadedShard loaded) {
-        if (loaded.needsStateVerification()) {
-            verifyState(loaded);
-        } else if (graphVerificationTick < loaded.getPosition().tick()) {
-            graphVerifier.expediteRequests();
-        }
-    }
-
-    /**
-     * Verifies the state, and then the graph copy. No record reaches a disk or a follower earlier, so every tick that can be
-     * committed has been verified.
-     */
+    /** No record reaches a disk or a follower before this, so every tick that can be committed has a verified state. */
     void verifyState(LoadedShard loaded) {
         slot.runTask(
                 Environment.Lane.COMPUTE,
                 Executors.callable(loaded.executor::verifyState),
                 _ -> {
                     verificationDeadlineTick = NO_DEADLINE;
-                    loaded.recordStateVerification();
-                    requestGraphVerification(loaded);
+                    while (slot.findLoaded() != null && loaded.hasUnverifiedRecords()) {
+                        appendRecord(loaded.takeVerifiedRecord());
+                    }
+                    verifications.handleVerified(shard);
                 },
                 failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
-    }
-
-    private void requestGraphVerification(LoadedShard loaded) {
-        if (!loaded.equals(slot.findLoaded()) || !loaded.hasUnverifiedRecords(loaded.getStateVerifiedTick())) {
-            return;
-        }
-        if (!isVerifyingGraph) {
-            isVerifyingGraph = true;
-            slot.addUser();
-            graphVerifier.addRequest(new GraphVerifier.Request(
-                    run.getTopology(shard).sizeBytes(),
-                    () -> graphVerificationTick = loaded.getStateVerifiedTick(),
-                    loaded::verifyTopology,
-                    failure -> finishGraphVerification(loaded, failure)));
-        }
-        if (urgentTick
-                > Math.max(graphVerificationTick, loaded.getVerifiedPosition().tick())) {
-            graphVerifier.expediteRequests();
-        }
-    }
-
-    private void finishGraphVerification(LoadedShard loaded, Optional<Throwable> failure) {
-        if (failure.isPresent()) {
-            slot.discardExecutor();
-            faults.handleFailure(graphVerificationTick, failure.get());
-        }
-        while (slot.findLoaded() != null && loaded.hasUnverifiedRecords(graphVerificationTick)) {
-            appendRecord(loaded.takeVerifiedRecord());
-        }
-        verifications.handleVerified(shard);
-        // Later ticks may have been executed meanwhile.
-        if (slot.findLoaded() != null
-                && loaded.hasUnverifiedRecords()
-                && verifications.addShard(shard, urgentTick > graphVerificationTick)
-                && loaded.needsStateVerification()) {
-            verificationDeadlineTick = loaded.getPosition().tick();
-        }
-        isVerifyingGraph = false;
-        graphVerificationTick = -1;
-        requestGraphVerification(loaded);
-        slot.removeUser();
     }
 
     /**

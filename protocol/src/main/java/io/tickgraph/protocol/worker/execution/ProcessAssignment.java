@@ -13,17 +13,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of a run's programs, each of which is one JVM, holds a shard's executor. Its {@link LocalReplays local
- * replay} uses the other one. Primaries without a standby alternate between the two, so that each JVM executes the shards
+ * Decides which of a run's programs, each of which is one JVM for a jar, holds a shard's executor. Its {@link LocalReplays local
+ * replay} uses the other one. A jar's primaries without a standby alternate between the two, so that each JVM executes the shards
  * of a tick in another order: first its primaries, and later those of the other JVM.
  */
 public final class ProcessAssignment {
     private final CoordinatorView coordinator;
     private final Supplier<List<ShardProgram>> programs;
+    private final boolean alternates;
     private final Map<Integer, Integer> processIndexesByShard = new HashMap<>();
 
-    /** {@code programs} yields none until the model is loaded, and then two if the run replays all ticks, or else one. */
-    public ProcessAssignment(CoordinatorView coordinator, Supplier<List<ShardProgram>> programs) {
+    /** {@code programs} yields none until the model is loaded, and then one, or two once a second one is needed. */
+    public ProcessAssignment(CoordinatorView coordinator, Supplier<List<ShardProgram>> programs, boolean alternates) {
+        this.alternates = alternates;
         this.coordinator = coordinator;
         this.programs = programs;
     }
@@ -32,10 +34,11 @@ public final class ProcessAssignment {
     @Nullable
     ShardProgram findProgram(int shard, MemoryBudget.Use use) {
         List<ShardProgram> loaded = programs.get();
-        if (loaded.size() < 2) {
-            return loaded.isEmpty() ? null : loaded.getFirst();
+        if (loaded.isEmpty()) {
+            return null;
         }
-        return loaded.get(use == MemoryBudget.Use.MEMBER ? getProcessIndex(shard) : 1 - getProcessIndex(shard));
+        int index = use == MemoryBudget.Use.MEMBER ? getProcessIndex(shard) : 1 - getProcessIndex(shard);
+        return index < loaded.size() ? loaded.get(index) : null;
     }
 
     /** Returns 0 bytes until the model is loaded. */
@@ -64,7 +67,13 @@ public final class ProcessAssignment {
     }
 
     boolean isStandby(int shard) {
-        return coordinator.getPlacement().hasRole(shard, Role.STANDBY);
+        return coordinator.getPlacement().isOptionalStandby(shard);
+    }
+
+    long countLocalReplays() {
+        return Arrays.stream(getPrimaryShards())
+                .filter(coordinator::needsLocalReplay)
+                .count();
     }
 
     long countExecutors() {
@@ -76,6 +85,6 @@ public final class ProcessAssignment {
         LocalPlacement placement = coordinator.getPlacement();
         boolean hasStandby =
                 placement.getShard(shard).members().stream().anyMatch(member -> member.role() == Role.STANDBY);
-        return hasStandby ? 0 : Math.max(0, Arrays.binarySearch(getPrimaryShards(), shard)) % 2;
+        return hasStandby || !alternates ? 0 : Math.max(0, Arrays.binarySearch(getPrimaryShards(), shard)) % 2;
     }
 }

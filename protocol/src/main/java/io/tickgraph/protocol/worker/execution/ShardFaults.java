@@ -4,10 +4,15 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.verification.FaultAction;
+import io.tickgraph.protocol.verification.FaultHistory;
+import io.tickgraph.protocol.verification.FaultKind;
+import io.tickgraph.protocol.verification.FaultPolicy;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -16,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides what the failures of one shard's executors mean: another attempt, a damaged replica, or a fault of the run. */
+/** Classifies the failures of one shard's executors: as this worker's own, as a damaged replica, or as a fault of the run. */
 final class ShardFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardFaults.class);
 
@@ -27,14 +32,17 @@ final class ShardFaults {
     private final ReplicaStore store;
     private final Topologies topologies;
     private final int shard;
-    private final boolean replaysAll;
-    private final boolean prefersStandbys;
+    private final VerificationPolicy policy;
     private final Runnable delayNextLoad;
 
     /** Stops the shard for the rest of the generation. */
     private Report.@Nullable Fault fault;
 
     private @Nullable Mismatch mismatch;
+
+    /** Whether a replay has disagreed with a record. Unlike {@link #mismatch}, it outlasts the reproduction of that record. */
+    private boolean hasDisagreed;
+
     private @Nullable UnexpectedFailure unexpectedFailure;
 
     /** Why this machine could not provide the last executor; otherwise empty. */
@@ -61,14 +69,13 @@ final class ShardFaults {
         this.store = store;
         this.topologies = topologies;
         this.shard = shard;
-        replaysAll = spec.replaysAll();
-        prefersStandbys = spec.prefersStandbys();
+        policy = spec.getPolicy();
     }
 
     Report.@Nullable Fault findFault() {
         UnexpectedFailure failure = unexpectedFailure;
         if (fault == null && failure != null && failure.count() >= MAX_UNEXPECTED_FAILURE_COUNT && blocksRun(failure)) {
-            return new Report.Fault(shard, failure.tick(), failure.cause(), Report.Fault.Kind.PERMANENT);
+            return new Report.Fault(shard, failure.tick(), failure.cause(), FaultKind.PERMANENT);
         }
         return fault;
     }
@@ -87,12 +94,18 @@ final class ShardFaults {
             coordinator.reportCorruption(
                     shard, mismatch.tick(), "A replica whose log could not be reproduced was replaced");
             mismatch = null;
+            hasDisagreed = false;
             fault = null;
         }
     }
 
     void recordExecutedTick(int tick) {
-        lastExecutedTick = tick;
+        lastExecutedTick = Math.max(lastExecutedTick, tick);
+    }
+
+    /** Returns the last released tick that an executor of this shard on this worker has executed, or -1. */
+    int getLastExecutedTick() {
+        return lastExecutedTick;
     }
 
     void recordReplayedTick(int tick) {
@@ -103,40 +116,35 @@ final class ShardFaults {
 
     /** A completed execution of {@code tick} differs from its record. */
     void handleMismatch(int tick, String cause) {
-        handleUnreproducedTick(Report.Fault.createDifference(shard, tick, cause, replaysAll), cause);
+        handleDisagreement(tick, cause, FaultKind.DIFFERENCE);
     }
 
-    /**
-     * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
-     * replays all ticks gets none, because an irreproducible jar could pass it by chance.
-     */
-    private void handleUnreproducedTick(Report.Fault newFault, String cause) {
-        if (replaysAll) {
-            setFault(newFault);
-            return;
-        }
-        if (prefersStandbys && newFault.tick() > coordinator.getCommittedTick()) {
-            // During another replay this standby could time out or yield its memory, and the tick would be committed.
-            setFault(new Report.Fault(shard, newFault.tick(), cause, Report.Fault.Kind.CORRUPTION, true));
-            return;
-        }
-        if (mismatch != null && mismatch.tick() == newFault.tick()) {
-            setFault(newFault);
+    private void handleDisagreement(int tick, String cause, FaultKind kind) {
+        var history = new FaultHistory(
+                tick > coordinator.getCommittedTick()
+                        ? FaultHistory.TickStatus.UNCOMMITTED
+                        : FaultHistory.TickStatus.COMMITTED,
+                hasDisagreed,
+                FaultHistory.Attempts.NONE);
+        if (FaultPolicy.selectAction(policy, kind, history) == FaultAction.REPLAY_AGAIN) {
+            coordinator.reportDifference(shard, tick, cause + "; it is replayed again");
         } else {
-            coordinator.reportCorruption(shard, newFault.tick(), cause + "; it is replayed again");
+            setFault(new Report.Fault(shard, tick, Report.Fault.explainDisagreement(cause), kind, hasDisagreed));
         }
-        mismatch = new Mismatch(newFault.tick(), store.getReplica(shard).getResetCount());
+        hasDisagreed = true;
+        if (!policy.checksDeterminism()) {
+            mismatch = new Mismatch(tick, store.getReplica(shard).getResetCount());
+        }
     }
 
     void handleReplayFailure(int tick, Throwable failure) {
         if (failure instanceof ModelException) {
-            String cause = "a replay failed where the recorded execution did not: " + failure.getMessage();
-            Report.Fault difference = Report.Fault.createDifference(shard, tick, cause, replaysAll);
-            handleUnreproducedTick(
+            handleDisagreement(
+                    tick,
+                    "a replay failed where the recorded execution did not: " + failure.getMessage(),
                     failure instanceof SetupLog.TermMismatchException
-                            ? difference
-                            : new Report.Fault(shard, tick, difference.cause(), difference.kind()),
-                    cause);
+                            ? FaultKind.DIFFERENCE
+                            : FaultKind.REPLAY_EXCEPTION);
         } else {
             handleFailure(tick, failure);
         }
@@ -155,17 +163,16 @@ final class ShardFaults {
             case ExecutorLostException lost -> {
                 ExecutorLostException.Origin origin =
                         lost.findOrigin().orElse(new ExecutorLostException.Origin(shard, tick));
-                setFault(new Report.Fault(origin.shard(), origin.tick(), message, Report.Fault.Kind.PERMANENT));
+                setFault(new Report.Fault(origin.shard(), origin.tick(), message, FaultKind.PERMANENT));
             }
-            case BatchLimitException _, InvalidInputException _ -> setFault(tick, message, Report.Fault.Kind.PERMANENT);
+            case BatchLimitException _, InvalidInputException _ -> setFault(tick, message, FaultKind.PERMANENT);
             case CorruptStateException _
-            when lastExecutedTick > coordinator.getCommittedTick() ->
-                setFault(tick, message, Report.Fault.Kind.CORRUPTION);
+            when lastExecutedTick > coordinator.getCommittedTick() -> setFault(tick, message, FaultKind.CORRUPT_MEMORY);
             case CorruptStateException _ -> coordinator.reportCorruption(shard, tick, message);
             case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
             case StateDecodingException _ -> handleUnexpectedFailure(tick, failure);
             case IOException _ -> store.dropDamagedReplica(shard, failure);
-            case ModelException _ -> setFault(tick, message, Report.Fault.Kind.selectForResult(replaysAll));
+            case ModelException _ -> setFault(tick, message, FaultKind.EXCEPTION);
             default -> handleUnexpectedFailure(tick, failure);
         }
     }
@@ -194,13 +201,13 @@ final class ShardFaults {
         executorError = String.join(" ", message.lines().limit(3).toList());
     }
 
-    private void setFault(int tick, String cause, Report.Fault.Kind kind) {
+    private void setFault(int tick, String cause, FaultKind kind) {
         setFault(new Report.Fault(shard, tick, cause, kind));
     }
 
     private void setFault(Report.Fault newFault) {
         mismatch = null;
-        if (newFault.kind() == Report.Fault.Kind.IRREPRODUCIBLE) {
+        if (policy.checksDeterminism() && newFault.kind().isAmbiguous()) {
             coordinator.retainFault(newFault);
         }
         if (fault == null) {

@@ -82,26 +82,24 @@ public final class ShardLoader {
     /** Requires {@link #hasInputs}. */
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeBytes(use) && heap.tryClaimPinnedHeap(createPinnedRequest(shard));
+        boolean fits = sizeBytes <= memory.getFreeBytes(use)
+                && (use == MemoryBudget.Use.LOCAL_REPLAY
+                        ? tryHoldReplayHeap()
+                        : heap.tryClaimPinnedHeap(createPinnedRequest(shard)));
         memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
     }
 
-    /** Returns whether the spare heap holds a second executor for each primary; see {@link LocalReplays}. */
-    public boolean hasHeapForReplays() {
-        return countExecutorsWithReplays() <= computeExecutorLimits().optionalCount();
-    }
-
-    private long countExecutorsWithReplays() {
-        return processes.countExecutors() + processes.getPrimaryShards().length;
+    /** Returns whether the spare heap holds the executors of all {@link LocalReplays}, and otherwise releases their heap. */
+    public boolean tryHoldReplayHeap() {
+        long executorBytes = processes.estimateExecutorSize().totalBytes();
+        return heap.tryHoldReplayHeap(
+                processes.countExecutors() * executorBytes, processes.countLocalReplays() * executorBytes);
     }
 
     /** An executor that the run can do without must leave the heap for its primaries, in whichever order they load. */
     private PinnedHeap.Request createPinnedRequest(int shard) {
-        if (use == MemoryBudget.Use.LOCAL_REPLAY) {
-            return new PinnedHeap.Request(processes.estimateExecutorSize(), countExecutorsWithReplays(), true);
-        }
-        boolean isOptional = run.spec().prefersStandbys() && processes.isStandby(shard);
+        boolean isOptional = run.spec().getPolicy().allowsDeferral() && processes.isStandby(shard);
         return new PinnedHeap.Request(
                 processes.estimateExecutorSize(),
                 isOptional ? processes.countExecutors() : processes.getPrimaryShards().length,
@@ -125,7 +123,9 @@ public final class ShardLoader {
             PinnedHeap.Reservation pinned = heap.createPinnedReservation();
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {
-                pinned.addBytes(pinnedRequest);
+                if (use == MemoryBudget.Use.MEMBER) {
+                    pinned.addBytes(pinnedRequest);
+                }
                 setupRepeater.loadPlan(model);
                 return resources.addResource(
                         hasCheckpoint
@@ -141,7 +141,7 @@ public final class ShardLoader {
 
     private LoadedShard createInitial(
             ShardProgram model, int shard, ResidentBlobs.Copy topology, PinnedHeap.Reservation pinned) {
-        BatchSet outbox = BatchSet.createEmpty(run.spec().getShardCount());
+        BatchSet outbox = BatchSet.EMPTY;
         var header = new CheckpointFile.Header(run.runKey(), shard, LogPosition.INITIAL, 0, outbox, List.of());
         return new LoadedShard(
                 model.createExecutor(shard, topology.getSegment()), setupRepeater, topology, pinned, header);

@@ -43,14 +43,26 @@ public final class ShardRunner {
     private final ExecutorSlot slot;
     private final ShardFaults faults;
     private final PrimaryTasks primaryTasks;
+    private final GraphCheck graphCheck;
     private final CaptureThrottle captureThrottle;
+    private final ReplayPriority replayPriority;
+    private final ReserveQueue reserves;
     private final ArrayDeque<Operation> operations = new ArrayDeque<>();
     private long loadStartNanos;
+
+    /** The last position that an executor has reached by replaying only the records of other processes. */
+    private LogPosition foreignReplayPosition = LogPosition.INITIAL;
 
     /** From the request of a capture until its release. */
     private boolean isCapturing;
 
     private boolean isCaptureExpedited;
+
+    /** Whether a load or replay task waits for idle time, and has not been promoted. */
+    private boolean isReplayYielding;
+
+    /** Whether {@link #reserves} counts this shard's task as running. */
+    private boolean isAdmitted;
 
     private record Operation(Consumer<LoadedShard> start, Runnable onAbort, Kind kind, long requestNanos) {
         enum Kind {
@@ -69,7 +81,9 @@ public final class ShardRunner {
             TickSource ticks,
             VerificationQueue verifications,
             GraphVerifier graphVerifier,
+            ReserveQueue reserves,
             int shard) {
+        this.reserves = reserves;
         this.environment = environment;
         this.coordinator = coordinator;
         this.store = store;
@@ -81,8 +95,16 @@ public final class ShardRunner {
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(coordinator, store, loader.topologies, shard, run.spec(), slot::delayNextLoad);
         captureThrottle = new CaptureThrottle(environment, loader, slot, faults, shard, this::startNextTask);
-        primaryTasks =
-                new PrimaryTasks(environment, store, loader, ticks, verifications, graphVerifier, slot, faults, shard);
+        replayPriority = new ReplayPriority(environment.getSettings().worker());
+        primaryTasks = new PrimaryTasks(environment, store, loader, ticks, verifications, slot, faults, shard);
+        graphCheck = new GraphCheck(
+                coordinator,
+                graphVerifier,
+                replica,
+                slot,
+                faults,
+                shard,
+                run.getTopology(shard).sizeBytes());
     }
 
     public @Nullable LoadedShard findLoaded() {
@@ -106,8 +128,25 @@ public final class ShardRunner {
         return faults.findFault();
     }
 
+    /** Returns the last tick that this runner has reproduced as the second executor of another process's ticks, or -1. */
+    int findForeignReplayTick() {
+        return replica.contains(foreignReplayPosition) ? foreignReplayPosition.tick() : -1;
+    }
+
+    /** See {@link Report.ReplicaStatus#graphVerifiedTick}. */
+    public int findGraphVerifiedTick() {
+        return graphCheck.findVerifiedTick();
+    }
+
     /** Starts whatever the shard should do next. Called after every change that may enable something. */
     public void startNextTask() {
+        releaseAdmission();
+        startTaskIfDue();
+        releaseAdmission();
+        reserves.dispatchWaitingShards();
+    }
+
+    private void startTaskIfDue() {
         faults.withdrawObsoleteMismatch();
         boolean needsExecutor = isAssigned() && faults.findFault() == null;
         LoadedShard loaded = slot.findLoaded();
@@ -122,15 +161,24 @@ public final class ShardRunner {
         while (slot.findLoaded() == null && !operations.isEmpty()) {
             operations.removeFirst().onAbort().run();
         }
+        if (!isLocalReplay) {
+            graphCheck.requestIfDue(primaryTasks.getUrgentTick());
+        }
         if (needsExecutor && slot.canLoad() && !awaitsCheckpoint()) {
-            loadExecutor();
+            if (tryAdmitTask()) {
+                loadExecutor();
+            }
         } else if (loaded != null && slot.isIdle()) {
             if (isLocalReplay) {
                 loaded.dropAllResults();
             } else {
                 loaded.dropObsoleteResults(coordinator.getCommittedTick(), coordinator.getSealedTick());
             }
+            isReplayYielding = false;
             advanceExecutor(loaded);
+        } else if (isReplayYielding && !isReserve() && (loaded == null || !canReplayInIdleTime(loaded))) {
+            isReplayYielding = false;
+            slot.promoteQueuedTask();
         }
     }
 
@@ -174,10 +222,12 @@ public final class ShardRunner {
         return slot.getFinishedTaskCount();
     }
 
-    /** Moves a queued task to the background threads, unless it would work on a tick after {@code lastUnblockedTick}. */
+    /** Moves a queued task to the background threads, unless it would work on a tick after both {@code lastUnblockedTick} and the log. A standby has tick work if it was demoted while that task was queued. */
     boolean moveQueuedTask(int lastUnblockedTick) {
         LoadedShard loaded = slot.findLoaded();
-        return slot.moveQueuedTask(loaded == null || loaded.getPosition().tick() < lastUnblockedTick);
+        return slot.moveQueuedTask(loaded == null
+                || loaded.getPosition().tick()
+                        < Math.max(lastUnblockedTick, replica.getLastPosition().tick()));
     }
 
     /** See {@link PrimaryTasks#startSecondExecution}. */
@@ -247,6 +297,23 @@ public final class ShardRunner {
         return !isLocalReplay && coordinator.getPlacement().hasRole(shard, Role.PRIMARY);
     }
 
+    private boolean isReserve() {
+        return !isLocalReplay && coordinator.getPlacement().hasRole(shard, Role.RESERVE);
+    }
+
+    /** Returns whether a load or a replay may start now. */
+    private boolean tryAdmitTask() {
+        isAdmitted = isReserve() && reserves.tryAdmit(shard, this::startNextTask);
+        return isAdmitted || !isReserve();
+    }
+
+    private void releaseAdmission() {
+        if (isAdmitted && !slot.hasTask()) {
+            isAdmitted = false;
+            reserves.releaseShard(shard);
+        }
+    }
+
     /** An outdated replica of a light shard is about to be replaced, so an executor on it would be built in vain. */
     private boolean awaitsCheckpoint() {
         return !run.spec().isHeavy(shard)
@@ -258,9 +325,33 @@ public final class ShardRunner {
         boolean isOverdue = !run.spec().isHeavy(shard)
                 && environment.getNanos() - loadStartNanos
                         > environment.getSettings().worker().maxBackgroundReplayNanos();
-        return isPrimary() || run.spec().awaitsStandbys() || isOverdue
+        return isPrimary() || run.spec().getPolicy().verifiesEveryTick() || isOverdue
                 ? Environment.Lane.COMPUTE
                 : Environment.Lane.BACKGROUND_COMPUTE;
+    }
+
+    private Environment.Lane selectReplayLane() {
+        return isReplayYielding ? Environment.Lane.BACKGROUND_COMPUTE : selectLane();
+    }
+
+    /** A standby or local replay of a built-in model takes idle time, unless a barrier, a handover or a late commit waits for it. */
+    private boolean canReplayInIdleTime(LoadedShard loaded) {
+        return run.spec().getPolicy().attributesDifferencesToMachines()
+                && (isLocalReplay || coordinator.getPlacement().hasRole(shard, Role.STANDBY))
+                && !coordinator.getPlacement().prioritizesStandbys
+                && !coordinator.isBarrierAwaitingCommit()
+                && !coordinator.hasDeferredTicks(shard)
+                && loaded.getPosition().tick()
+                        >= coordinator
+                                .getPlacement()
+                                .getShard(shard)
+                                .committed()
+                                .tick()
+                && replayPriority.canWaitForIdleTime(
+                        loaded.getPosition().tick(),
+                        replica.getLastPosition().tick(),
+                        loaded.getLastTickNanos(),
+                        environment.getNanos());
     }
 
     private void advanceExecutor(LoadedShard loaded) {
@@ -271,24 +362,24 @@ public final class ShardRunner {
                 || isBehindLog
                 || (isOperationDue && operations.getFirst().kind() != Operation.Kind.SETUP_ROUND);
 
-        if (loaded.hasUnverifiedRecords() && needsCompleteLog) {
-            primaryTasks.flushRecords(loaded);
-        } else if (loaded.needsStateVerification() && primaryTasks.isVerificationOverdue(loaded)) {
+        if (loaded.hasUnverifiedRecords() && (needsCompleteLog || primaryTasks.isVerificationOverdue(loaded))) {
             primaryTasks.verifyState(loaded);
         } else if (isOperationDue) {
             operations.removeFirst().start().accept(loaded);
         } else if (slot.isThrottled()) {
             if (loaded.hasUnverifiedRecords()) {
-                primaryTasks.flushRecords(loaded); // Lets the log free the records.
+                primaryTasks.verifyState(loaded); // Lets the log free the records.
             }
         } else if ((isBehindLog || isPrimary()) && captureThrottle.delaysTick(loaded)) {
-            if (loaded.needsStateVerification() && primaryTasks.hasVerificationDeadline()) {
+            if (loaded.hasUnverifiedRecords() && primaryTasks.hasVerificationDeadline()) {
                 primaryTasks.verifyState(loaded);
             } else {
                 captureThrottle.checkMemory(loaded);
             }
         } else if (isBehindLog) {
-            replayLog(loaded);
+            if (tryAdmitTask()) {
+                replayLog(loaded);
+            }
         } else if (isPrimary()) {
             primaryTasks.startNextTask(loaded);
         }
@@ -309,8 +400,9 @@ public final class ShardRunner {
     private void loadExecutor() {
         LogPosition checkpoint = replica.getCheckpoint();
         loadStartNanos = environment.getNanos();
+        isReplayYielding = isReserve() && !run.spec().isHeavy(shard);
         slot.loadExecutor(
-                run.spec().isHeavy(shard) ? Environment.Lane.DISK : selectLane(),
+                run.spec().isHeavy(shard) ? Environment.Lane.DISK : selectReplayLane(),
                 checkpoint.tick() >= 0,
                 replica.getLayout().sizeBytes(),
                 loaded -> {
@@ -334,8 +426,9 @@ public final class ShardRunner {
         var replay = new Replay(run, records);
         long sliceNanos =
                 environment.getSettings().worker().replaySliceNanos() * (isPrimary() ? PRIMARY_SLICE_FACTOR : 1);
+        isReplayYielding = isReserve() || canReplayInIdleTime(loaded);
         slot.runAllocatingTask(
-                slot.createLauncher(selectLane()),
+                slot.createLauncher(selectReplayLane()),
                 () -> replay.replayRecords(environment, loaded, sliceNanos),
                 _ -> replay.getHeapBytes(),
                 records.release(),
@@ -360,6 +453,9 @@ public final class ShardRunner {
         LoadedShard loaded = slot.findLoaded();
         if (loaded != null) {
             loaded.addTick(executed, true);
+            if (faults.getLastExecutedTick() <= loaded.getStatus().loadedTick()) {
+                foreignReplayPosition = executed.getPosition();
+            }
             faults.recordReplayedTick(executed.getPosition().tick());
             publishOutbox(executed.getPosition().tick());
         }

@@ -7,7 +7,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.storage.LogPosition;
 import java.util.zip.CRC32C;
 
-/** The hashes by which independent executions of a tick are compared. Stored positions depend on their definition. */
+/** The hashes by which independent executions of a tick are compared.  */
 final class TickHashes {
     private TickHashes() {}
 
@@ -15,14 +15,13 @@ final class TickHashes {
     static long hashBatches(BatchSet batches, int shard, boolean isOutbox) {
         var checksum = new CRC32C();
         long sum = 0;
-        for (int peer = 0; peer < batches.getShardCount(); peer++) {
-            int sizeBytes = batches.getSizeBytes(peer);
-            if (sizeBytes > 0) {
-                checksum.reset();
-                checksum.update(batches.data(), batches.offsets()[peer], sizeBytes);
-                long route = isOutbox ? ((long) shard << 32) | peer : ((long) peer << 32) | shard;
-                sum += extendHash(Hashing.mix64(route), ((long) sizeBytes << 32) | checksum.getValue());
-            }
+        for (int index = 0; index < batches.getBatchCount(); index++) {
+            int peer = batches.peers()[index];
+            int sizeBytes = batches.getBatchBytes(index);
+            checksum.reset();
+            checksum.update(batches.data(), batches.offsets()[index], sizeBytes);
+            long route = isOutbox ? ((long) shard << 32) | peer : ((long) peer << 32) | shard;
+            sum += extendHash(Hashing.mix64(route), ((long) sizeBytes << 32) | checksum.getValue());
         }
         return sum;
     }
@@ -38,8 +37,8 @@ final class TickHashes {
         long hash = extendAll(
                 previous.hash(),
                 tick,
-                // A sum, so that an auxiliaryHash of 0 gives the positions of format versions 1 to 3.
-                result.digest() + result.auxiliaryHash(),
+                result.digest(),
+                result.auxiliaryHash(),
                 result.nextWakeTick(),
                 sent.signalCount(),
                 sent.batchHash(),

@@ -34,6 +34,7 @@ public final class HeapBudget {
 
     public void releaseRun(long runId) {
         pinnedHeap.updateClaim(runId, 0);
+        pinnedHeap.tryHoldReplayBytes(runId, 0, 0);
         updateUsage(runId, 0);
         usedBytesByRun.remove(runId);
         peakSpilledBytesByRun.remove(runId);

@@ -20,6 +20,9 @@ public final class PinnedHeap {
     private final Map<Long, Long> bytesByRun = new HashMap<>();
     private final Map<Long, Long> claimedBytesByRun = new HashMap<>();
 
+    /** The executors of local replays. They count against no other executor, since they yield at their run's next poll. */
+    private final Map<Long, Long> replayBytesByRun = new HashMap<>();
+
     /** The heap of one executor. {@code arrayBytes} of it are arrays with an element per shard under dense traffic, and the rest is for fields. */
     public record ExecutorSize(long totalBytes, long arrayBytes) {}
 
@@ -76,11 +79,7 @@ public final class PinnedHeap {
         if (size.totalBytes() == 0) {
             return ExecutorLimits.UNLIMITED;
         }
-        var otherRunIds = new HashSet<>(bytesByRun.keySet());
-        otherRunIds.addAll(claimedBytesByRun.keySet());
-        otherRunIds.remove(runId);
-        LongSummaryStatistics otherRuns =
-                otherRunIds.stream().mapToLong(this::getRunBytes).summaryStatistics();
+        LongSummaryStatistics otherRuns = summarizeOtherRuns(runId);
         long otherBytes = otherRuns.getSum();
         long guaranteedBytes = Math.max(getRunBytes(runId), computeGuaranteedBytes(otherRuns));
         return new ExecutorLimits(
@@ -115,6 +114,28 @@ public final class PinnedHeap {
     /** Sets the run's claim to what it has claimed or reserved, but at most to {@code neededBytes}. */
     public synchronized void updateClaim(long runId, long neededBytes) {
         setClaim(runId, Math.min(getRunBytes(runId), neededBytes));
+    }
+
+    /**
+     * Returns whether {@code replayBytes} of local replays fit beside {@code memberBytes} of the run's other executors and all
+     * that other runs hold. The run holds them if so, and otherwise none.
+     */
+    public synchronized boolean tryHoldReplayBytes(long runId, long memberBytes, long replayBytes) {
+        replayBytesByRun.remove(runId);
+        long heldBytes = Math.max(memberBytes, getRunBytes(runId))
+                + summarizeOtherRuns(runId).getSum()
+                + replayBytesByRun.values().stream().mapToLong(Long::longValue).sum();
+        if (replayBytes > 0 && heldBytes + replayBytes <= limitBytes) {
+            replayBytesByRun.put(runId, replayBytes);
+        }
+        return replayBytes == 0 || replayBytesByRun.containsKey(runId);
+    }
+
+    private LongSummaryStatistics summarizeOtherRuns(long runId) {
+        var otherRunIds = new HashSet<>(bytesByRun.keySet());
+        otherRunIds.addAll(claimedBytesByRun.keySet());
+        otherRunIds.remove(runId);
+        return otherRunIds.stream().mapToLong(this::getRunBytes).summaryStatistics();
     }
 
     private void setClaim(long runId, long sizeBytes) {

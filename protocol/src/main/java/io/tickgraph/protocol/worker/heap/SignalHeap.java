@@ -132,6 +132,11 @@ public final class SignalHeap {
         return budget.getPinnedHeap().tryClaim(runId, request);
     }
 
+    /** See {@link PinnedHeap#tryHoldReplayBytes}. */
+    public boolean tryHoldReplayHeap(long memberBytes, long replayBytes) {
+        return budget.getPinnedHeap().tryHoldReplayBytes(runId, memberBytes, replayBytes);
+    }
+
     /** See {@link PinnedHeap#updateClaim}. */
     public void updatePinnedClaim(long neededBytes) {
         budget.getPinnedHeap().updateClaim(runId, neededBytes);

@@ -61,8 +61,8 @@ public final class Replica {
         return checkpoint.equals(position) && fileOperations.isEmpty();
     }
 
-    public boolean hasBase(CheckpointLayout.Base base) {
-        return checkpoint.tick() >= 0 && !isLayoutUncertain && layout.base().equals(base);
+    public boolean hasLayout(CheckpointLayout expected) {
+        return checkpoint.tick() >= 0 && !isLayoutUncertain && layout.equals(expected);
     }
 
     public boolean contains(LogPosition position) {

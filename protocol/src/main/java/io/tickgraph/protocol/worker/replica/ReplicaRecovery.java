@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -61,7 +60,7 @@ public final class ReplicaRecovery {
     /** Reads the directory. Everything that it accepts is synced first, since a killed process may not have done so. */
     public ReplicaRecovery readDirectory() throws IOException {
         Disk disk = directory.getDisk();
-        Set<String> names = new TreeSet<>(disk.listDirectory(directory.getPath()));
+        Set<String> names = directory.removeDiscardedFiles();
         if (names.isEmpty()) {
             return this;
         }
@@ -142,7 +141,7 @@ public final class ReplicaRecovery {
 
     private void verifyCheckpoint(Replica replica) {
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(replica.shard)) {
-            checkpoint.syncFiles();
+            checkpoint.syncContent();
             // CheckpointServer verifies heavy checkpoints later, so that reading gigabytes does not delay a restart.
             replica.checkpoint = run.spec().isHeavy(replica.shard)
                     ? checkpoint.readPosition(run.runKey(), replica.shard)

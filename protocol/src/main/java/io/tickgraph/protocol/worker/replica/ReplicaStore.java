@@ -7,7 +7,6 @@ import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
-import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -94,9 +93,9 @@ public final class ReplicaStore {
      */
     public boolean detectContradiction(int shard, LogPosition position) {
         boolean isContradicted = replicas[shard].contradicts(position);
-        if (isContradicted && spec.replaysAll()) {
+        if (isContradicted && spec.getPolicy().checksDeterminism()) {
             coordinator.retainFault(Report.Fault.createDifference(
-                    shard, position.tick(), "the logs of two executions differ at or before this tick", true));
+                    shard, position.tick(), "the logs of two executions differ at or before this tick"));
         }
         return isContradicted;
     }
@@ -186,15 +185,13 @@ public final class ReplicaStore {
         rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, false);
     }
 
-    private String renameCheckpoint(TemporaryFile file, String path) throws IOException {
+    private static String renameCheckpoint(TemporaryFile file, String path) throws IOException {
         file.renameDurably(path);
-        StoredCheckpoint.deleteDeltaFile(directory.getDisk(), directory.getPath(), path);
         return path;
     }
 
     private String deleteCheckpoint(String path) throws IOException {
         directory.getDisk().deletePath(path);
-        directory.getDisk().deletePath(StoredCheckpoint.getDeltaPath(path));
         return path;
     }
 

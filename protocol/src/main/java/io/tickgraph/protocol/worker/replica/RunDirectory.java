@@ -7,6 +7,8 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.RunFiles;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,12 +23,19 @@ public final class RunDirectory {
     private final OpenResources resources;
     private final LongSupplier freeBytes;
     private final String path;
+    private final int firstValidGeneration;
     private long temporaryFileCount;
     private String writeError = "";
     private long writeErrorNanos;
 
     public RunDirectory(
-            Environment environment, Disk disk, OpenResources resources, LongSupplier freeBytes, long runId) {
+            Environment environment,
+            Disk disk,
+            OpenResources resources,
+            LongSupplier freeBytes,
+            long runId,
+            int firstValidGeneration) {
+        this.firstValidGeneration = firstValidGeneration;
         this.environment = environment;
         this.disk = disk;
         this.resources = resources;
@@ -73,7 +82,24 @@ public final class RunDirectory {
     }
 
     String resolvePath(String name) {
-        return path + "/" + name;
+        return path + "/" + RunFiles.getNamePrefix(firstValidGeneration) + name;
+    }
+
+    /**
+     * Deletes the files of discarded replicas without reading them, and returns the arguments of {@link #resolvePath} for the
+     * valid ones. Files of a later generation stay, because the caller then serves an outdated coordinator.
+     */
+    Set<String> removeDiscardedFiles() throws IOException {
+        var validNames = new TreeSet<String>();
+        for (String name : disk.listDirectory(path)) {
+            int generation = RunFiles.parseGeneration(name);
+            if (generation < firstValidGeneration) {
+                disk.deletePath(path + "/" + name);
+            } else if (generation == firstValidGeneration) {
+                validNames.add(name.substring(RunFiles.getNamePrefix(generation).length()));
+            }
+        }
+        return validNames;
     }
 
     void syncDirectory() throws IOException {

@@ -12,11 +12,12 @@ import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LongSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 
 /** Copies the checkpoints that sources offer. Replicas that cannot follow the log go first. */
 public final class CheckpointDownloader {
@@ -40,6 +41,9 @@ public final class CheckpointDownloader {
     private final TransferScheduler transfers;
     private final IntUnaryOperator executorTicks;
     private final Map<Integer, Download> downloads = new LinkedHashMap<>();
+
+    /** Those that have left the queue, of which there are few. It may include ended ones. */
+    private final List<Download> startedDownloads = new ArrayList<>();
 
     /** For each shard, the downloads that have started since its last refresh. */
     private final int[] repairDownloadCounts;
@@ -89,11 +93,17 @@ public final class CheckpointDownloader {
         var download = new Download(address, offer, store.getDirectory().createTemporaryFile());
         Download current = downloads.get(offer.shard());
         if (isUseful(download) && isFromSource(download) && (current == null || isSuperseded(current, offer))) {
+            boolean freesSlot = current != null && current.state != State.QUEUED;
             if (current != null) {
                 cancelDownload(current);
             }
             downloads.put(offer.shard(), download);
-            advanceDownloads();
+            // A takeover causes an offer for each of its shards, so an offer must not scan the queue.
+            if (freesSlot) {
+                advanceDownloads();
+            } else {
+                startIfAllowed(download);
+            }
         }
     }
 
@@ -119,21 +129,22 @@ public final class CheckpointDownloader {
                 });
     }
 
-    public boolean hasDownload(int shard) {
-        return downloads.containsKey(shard);
-    }
-
     /** Cancels the downloads that have become useless, and starts queued ones. */
     public void advanceDownloads() {
         downloads.values().stream().filter(download -> !isUseful(download)).forEach(this::cancelDownload);
         downloads.values().removeIf(download -> download.state == State.ENDED);
-        for (Download next : downloads.values().stream()
-                .sorted(Comparator.comparing(this::isRefresh))
-                .toList()) {
-            if (next.state == State.QUEUED && canStart(next)) {
-                repairDownloadCounts[next.shard] = isRefresh(next) ? 0 : repairDownloadCounts[next.shard] + 1;
-                scheduleNextChunk(next);
-            }
+        Map<Boolean, List<Download>> downloadsByRefresh =
+                downloads.values().stream().collect(Collectors.partitioningBy(this::isRefresh));
+        List.of(false, true)
+                .forEach(isRefresh ->
+                        downloadsByRefresh.getOrDefault(isRefresh, List.of()).forEach(this::startIfAllowed));
+    }
+
+    private void startIfAllowed(Download download) {
+        if (download.state == State.QUEUED && canStart(download)) {
+            repairDownloadCounts[download.shard] = isRefresh(download) ? 0 : repairDownloadCounts[download.shard] + 1;
+            startedDownloads.add(download);
+            scheduleNextChunk(download);
         }
     }
 
@@ -172,12 +183,16 @@ public final class CheckpointDownloader {
     /** Refreshes of heavy shards run one at a time, and never delay the others. */
     private boolean canStart(Download download) {
         boolean isHeavyRefresh = isHeavyRefresh(download);
-        LongSummaryStatistics sizes = downloads.values().stream()
-                .filter(other -> other.state != State.QUEUED && isHeavyRefresh(other) == isHeavyRefresh)
-                .mapToLong(other -> other.offer.layout().sizeBytes())
-                .summaryStatistics();
-        return sizes.getCount() < (isHeavyRefresh ? 1 : MAX_CONCURRENT_DOWNLOADS)
-                && sizes.getSum() < MAX_CONCURRENT_BYTES;
+        startedDownloads.removeIf(other -> other.state == State.ENDED);
+        int count = 0;
+        long sizeBytes = 0;
+        for (Download other : startedDownloads) {
+            if (isHeavyRefresh(other) == isHeavyRefresh) {
+                count++;
+                sizeBytes += other.offer.layout().sizeBytes();
+            }
+        }
+        return count < (isHeavyRefresh ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizeBytes < MAX_CONCURRENT_BYTES;
     }
 
     private TransferPriority selectPriority(Download download) {
@@ -235,7 +250,7 @@ public final class CheckpointDownloader {
         file.syncContent();
         PeerMessage.CheckpointOffer offer = download.offer;
         try {
-            var checkpoint = new StoredCheckpoint(file, null);
+            var checkpoint = new StoredCheckpoint(file);
             return checkpoint.getLayout().equals(offer.layout())
                     && checkpoint.verifyBlocks(run.runKey(), offer.shard()).equals(offer.position());
         } catch (IOException _) {

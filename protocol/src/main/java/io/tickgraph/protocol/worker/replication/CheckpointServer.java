@@ -47,9 +47,9 @@ public final class CheckpointServer {
 
     /** Verifies a checkpoint of which {@link ReplicaRecovery} has read only the header, unless it is replaced first. */
     private void scheduleVerification(Replica replica, long delayNanos) {
-        CheckpointLayout.Base recovered = replica.getLayout().base();
+        CheckpointLayout recovered = replica.getLayout();
         environment.schedule(delayNanos, () -> {
-            if (replica.hasBase(recovered)) {
+            if (replica.hasLayout(recovered)) {
                 verifyCheckpoint(replica);
             }
         });

@@ -16,10 +16,12 @@ import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -45,11 +47,34 @@ public final class LogSender {
     private final ReplicaStore store;
     private final TransferScheduler transfers;
     private final WorkerTiming timing;
-    private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
+    private final Map<String, Follower> followersByAddress = new TreeMap<>();
+
+    /** The shards whose logs have changed since the followers' {@link Follower#pendingShards} were updated. */
+    private final BitSet changedShards = new BitSet();
+
     private OptionalLong sendDeadlineNanos = OptionalLong.empty();
 
     /** The records that are being read from disk, which no send queue counts yet. */
     private long readingBytes;
+
+    private static final class Follower {
+        final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectOpenHashMap<>();
+
+        /** Includes the shards that have records to send, so that a message costs no time for the others. */
+        final BitSet pendingShards = new BitSet();
+
+        /** The shards take turns, so that a full queue starves none of them. */
+        int nextShard;
+
+        /** Requires a pending shard. */
+        int takePendingShard() {
+            int shard = pendingShards.nextSetBit(nextShard);
+            shard = shard < 0 ? pendingShards.nextSetBit(0) : shard;
+            pendingShards.clear(shard);
+            nextShard = shard + 1;
+            return shard;
+        }
+    }
 
     private static final class Subscription {
         /** The last position sent. */
@@ -90,35 +115,43 @@ public final class LogSender {
 
     public void handlePlacement() {
         LocalPlacement placement = coordinator.getPlacement();
-        subscriptionsByAddress.forEach((address, subscriptions) -> subscriptions
+        followersByAddress.forEach((address, follower) -> follower.subscriptions
                 .keySet()
                 .removeIf(shard -> !placement.isSource(shard) || !placement.hasMemberAt(shard, address)));
-        subscriptionsByAddress.values().removeIf(Map::isEmpty);
+        followersByAddress.values().removeIf(follower -> follower.subscriptions.isEmpty());
+    }
+
+    public void handleAppend(int shard) {
+        changedShards.set(shard);
     }
 
     /**
      * Offers a new checkpoint to the followers in turn, since one recent copy keeps a takeover short. All get it if the
-     * shard is heavy or their logs would grow long.
+     * shard is heavy or their logs would grow long, and beside a standby: that writes its own checkpoints, and its replacement
+     * replays from the other follower's.
      */
     public void handleRebase(int shard) {
+        changedShards.set(shard);
         int tick = store.getReplica(shard).getCheckpoint().tick();
+        LocalPlacement placement = coordinator.getPlacement();
         var followers = new ArrayList<Map.Entry<String, Subscription>>();
-        subscriptionsByAddress.forEach((address, subscriptions) -> {
-            Subscription subscription = subscriptions.get(shard);
+        followersByAddress.forEach((address, follower) -> {
+            Subscription subscription = follower.subscriptions.get(shard);
             if (subscription != null && tick >= 0) {
                 followers.add(Map.entry(address, subscription));
             }
         });
         followers.sort(Comparator.comparingInt(follower -> follower.getValue().checkpointTick));
-        LocalPlacement placement = coordinator.getPlacement();
         boolean hasSubstitute = followers.stream()
                 .anyMatch(follower -> placement.findRole(shard, follower.getKey()) == Role.SUBSTITUTE);
+        boolean hasStandby =
+                followers.stream().anyMatch(follower -> placement.findRole(shard, follower.getKey()) == Role.STANDBY);
         for (int index = 0; index < followers.size(); index++) {
             Subscription subscription = followers.get(index).getValue();
             // A substitute has no graph file for a takeover, and one of the other followers is then absent.
             boolean maySkip = hasSubstitute
                     ? placement.findRole(shard, followers.get(index).getKey()) == Role.SUBSTITUTE
-                    : index > 0 && index == followers.size() - 1;
+                    : !hasStandby && index > 0 && index == followers.size() - 1;
             if (!maySkip || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
                 subscription.checkpointTick = tick;
                 offerCheckpoint(followers.get(index).getKey(), shard);
@@ -129,8 +162,8 @@ public final class LogSender {
     /** Returns whether a follower is about to become the primary of {@code shard}, and so needs each record at once. */
     public boolean hasSubscribedSuccessor(int shard) {
         String address = coordinator.getPlacement().findSuccessor(shard);
-        Map<Integer, Subscription> subscriptions = address == null ? null : subscriptionsByAddress.get(address);
-        return subscriptions != null && subscriptions.containsKey(shard);
+        Follower follower = address == null ? null : followersByAddress.get(address);
+        return follower != null && follower.subscriptions.containsKey(shard);
     }
 
     public void sendPendingRecords() {
@@ -141,9 +174,9 @@ public final class LogSender {
         int shard = cursor.shard();
         Replica replica = store.getReplica(shard);
         int checkpointTick = replica.getCheckpoint().tick();
-        Map<Integer, Subscription> subscriptions =
-                subscriptionsByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>());
-        Subscription existing = subscriptions.get(shard);
+        Follower follower = followersByAddress.computeIfAbsent(address, _ -> new Follower());
+        follower.pendingShards.set(shard);
+        Subscription existing = follower.subscriptions.get(shard);
         // Any stall repeats all subscriptions, and must not start the downloads that were skipped.
         boolean isSkipped = existing != null
                 && existing.checkpointTick < checkpointTick
@@ -161,7 +194,7 @@ public final class LogSender {
                 || (!existing.isReading
                         && nowNanos - existing.sendNanos > timing.getPeerTimeoutNanos()
                         && environment.getQueuedBytes(address) < MAX_RESEND_QUEUED_BYTES)) {
-            subscriptions.put(
+            follower.subscriptions.put(
                     shard,
                     new Subscription(
                             cursor.position(), isSkipped ? cursor.checkpointTick() : checkpointTick, nowNanos));
@@ -199,7 +232,7 @@ public final class LogSender {
 
     private void sendToAllFollowers(long retryDelayNanos) {
         sendDeadlineNanos = OptionalLong.empty();
-        for (String address : subscriptionsByAddress.keySet()) {
+        for (String address : followersByAddress.keySet()) {
             sendRecords(address);
             if (environment.getQueuedBytes(address) >= MAX_QUEUED_BYTES) {
                 scheduleSend(retryDelayNanos);
@@ -208,18 +241,25 @@ public final class LogSender {
     }
 
     private void sendRecords(String address) {
-        LinkedHashMap<Integer, Subscription> subscriptions = subscriptionsByAddress.get(address);
-        if (subscriptions == null) {
+        if (!changedShards.isEmpty()) {
+            followersByAddress.values().forEach(follower -> follower.pendingShards.or(changedShards));
+            changedShards.clear();
+        }
+        Follower follower = followersByAddress.get(address);
+        if (follower == null) {
             return;
         }
         var records = new ArrayList<LogRecord>();
         long freeBytes = MAX_QUEUED_BYTES - environment.getQueuedBytes(address);
         long messageBytes = 0;
-        // The subscriptions rotate, so that a full queue starves none of them.
-        for (int remaining = subscriptions.size(); remaining > 0 && freeBytes > 0; remaining--) {
-            Map.Entry<Integer, Subscription> next = subscriptions.firstEntry();
-            subscriptions.putLast(next.getKey(), next.getValue());
-            long sizeBytes = collectRecords(address, next.getKey(), next.getValue(), records);
+        for (int remaining = follower.pendingShards.cardinality(); remaining > 0 && freeBytes > 0; remaining--) {
+            int shard = follower.takePendingShard();
+            Subscription subscription = follower.subscriptions.get(shard);
+            long sizeBytes = 0;
+            if (subscription != null && canSend(shard, subscription)) {
+                sizeBytes = collectRecords(address, shard, subscription, records);
+                follower.pendingShards.set(shard, canSend(shard, subscription));
+            }
             freeBytes -= sizeBytes;
             messageBytes += sizeBytes;
             if (!records.isEmpty() && (messageBytes >= MAX_MESSAGE_BYTES || remaining == 1 || freeBytes <= 0)) {
@@ -233,14 +273,16 @@ public final class LogSender {
         }
     }
 
+    private boolean canSend(int shard, Subscription subscription) {
+        Replica replica = store.getReplica(shard);
+        return !subscription.isReading
+                && !subscription.position.equals(replica.getLastPosition())
+                && replica.contains(subscription.position);
+    }
+
     /** Adds the follower's next records to {@code records}, or starts reading them. Returns their size. */
     private long collectRecords(String address, int shard, Subscription subscription, List<LogRecord> records) {
         Replica replica = store.getReplica(shard);
-        if (subscription.isReading
-                || subscription.position.equals(replica.getLastPosition())
-                || !replica.contains(subscription.position)) {
-            return 0;
-        }
         long sizeBytes = 0;
         for (LogRecord record : replica.getResidentRecords(subscription.position.tick(), MAX_MESSAGE_BYTES)) {
             records.add(record);
@@ -280,6 +322,7 @@ public final class LogSender {
             readingBytes -= unpacedBytes;
             pinned.release().run();
             subscription.isReading = false;
+            changedShards.set(shard);
             subscription.sendNanos = environment.getNanos();
         };
         Runnable transfer = () -> environment.submit(

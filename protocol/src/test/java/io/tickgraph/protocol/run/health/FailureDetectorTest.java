@@ -12,7 +12,10 @@ import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.StateFixture;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailureDetectorTest {
     private static final List<String> WORKER_NAMES = List.of("a", "b", "c");
@@ -67,6 +70,45 @@ class FailureDetectorTest {
 
         assertEquals(5, countStepsUntil(Liveness.SUSPECT, STEP_NANOS));
         assertTrue(countStepsUntil(Liveness.FAILED, STEP_NANOS) >= 2 * stepCount);
+    }
+
+    @Test
+    void raisesTimeoutOfPrimariesOnlyAfterLateAnswerOfOne() {
+        endLoading();
+        detector.setPrimaryNames(Set.of("a"));
+        detector.recordPoll("b");
+        advanceTime(300 * MILLISECOND_NANOS);
+        sendStatus("b", 0);
+
+        detector.recordPoll("c");
+        detector.recordPoll("a");
+        sendStatus("b", 0);
+        assertEquals(13, countStepsUntil(Liveness.FAILED, STEP_NANOS));
+        assertTrue(detector.getHealth("c").isAvailable());
+        sendStatus("a", 0);
+
+        detector.recordPoll("a");
+        assertTrue(countStepsUntil(Liveness.FAILED, STEP_NANOS) >= 26);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void raisesTimeoutOfEightPrimariesOnlyIfSeveralAnswerLate(int lateCount, boolean isRaised) {
+        List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        names.forEach(this::addWorker);
+        names.forEach(name -> sendStatus(name, 0));
+        endLoading();
+        detector.setPrimaryNames(Set.copyOf(names));
+        List<String> lateNames = names.subList(1, 1 + lateCount);
+        lateNames.forEach(detector::recordPoll);
+        advanceTime(300 * MILLISECOND_NANOS);
+        lateNames.forEach(name -> sendStatus(name, 0));
+
+        List.of("a", "b").forEach(detector::recordPoll);
+        advanceTime(200 * MILLISECOND_NANOS);
+
+        assertEquals(isRaised, detector.getHealth("a").isAvailable());
+        assertTrue(detector.getHealth("b").isAvailable());
     }
 
     @Test

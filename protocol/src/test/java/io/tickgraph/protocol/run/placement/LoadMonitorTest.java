@@ -12,9 +12,9 @@ import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.ShardSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +92,7 @@ class LoadMonitorTest {
     private static TickMeasurement.Arrival createArrival(
             int worker, long busyNanos, long exchangeNanos, long stallNanos) {
         var flow = new Report.Flow(0, 0);
-        var result = new Frontier.Shard(LogPosition.INITIAL, 0, 0, new BitSet());
+        var result = new Frontier.Shard(LogPosition.INITIAL, 0, 0, ShardSet.EMPTY);
         var shard = new Report.ShardReport(worker, 0, 0, result, new long[0], flow, flow, 0, 0, 0, 1000, 0, busyNanos);
         var sender = new Report.Sender(TestReports.EPOCH, String.valueOf(worker), 1);
         return new TickMeasurement.Arrival(

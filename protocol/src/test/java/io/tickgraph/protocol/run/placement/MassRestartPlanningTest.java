@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
@@ -176,7 +177,7 @@ class MassRestartPlanningTest {
                 nowNanos,
                 nextVersion,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(2, false, false, Lifecycle.Suspension.NONE),
+                new ClusterView.Requirements(2, VerificationPolicy.SAMPLED, Lifecycle.Suspension.NONE),
                 Collections.nCopies(
                         SHARD_COUNT, new ClusterView.ShardView(SIZE, COMMITTED_TICK, COMMITTED_TICK, COMMITTED_TICK)),
                 workers,

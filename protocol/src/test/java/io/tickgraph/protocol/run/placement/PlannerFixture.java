@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run.placement;
 
 import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TICK;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
@@ -26,6 +27,7 @@ public final class PlannerFixture {
     public long nowNanos;
     int requiredTick = COMMITTED_TICK;
     boolean isHeavy;
+    VerificationPolicy policy = VerificationPolicy.SAMPLED;
     Map<Integer, BlobRef> snapshots = Map.of();
     Lifecycle.Suspension suspension = Lifecycle.Suspension.NONE;
     final Set<String> namesWithoutMemory = new HashSet<>();
@@ -77,7 +79,7 @@ public final class PlannerFixture {
                 nowNanos,
                 1,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(2, false, false, suspension),
+                new ClusterView.Requirements(2, policy, suspension),
                 List.of(new ClusterView.ShardView(size, COMMITTED_TICK, requiredTick, COMMITTED_TICK + 1)),
                 workers,
                 new LoadEstimate(unmeasured.shardNanos(), unmeasured.heapBytes(), speeds, 0, 0),
@@ -93,9 +95,12 @@ public final class PlannerFixture {
 
     /** Plans, and describes the members and the shortages. */
     String planRoles() {
-        Planner.Plan plan = planPlacement(Optional.empty());
+        return describePlan(planPlacement(Optional.empty()));
+    }
+
+    static String describePlan(Planner.Plan plan) {
         return Stream.concat(
-                        placement.shards().getFirst().members().stream()
+                        plan.placement().shards().getFirst().members().stream()
                                 .map(member -> member.workerName() + "=" + member.role())
                                 .sorted(),
                         plan.shortages().keySet().stream().map(resource -> "lacks " + resource))

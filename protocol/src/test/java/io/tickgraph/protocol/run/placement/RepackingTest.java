@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
@@ -178,7 +179,10 @@ class RepackingTest {
                 0,
                 1,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(2, verifiesAll, verifiesAll, Lifecycle.Suspension.NONE),
+                new ClusterView.Requirements(
+                        2,
+                        verifiesAll ? VerificationPolicy.TWO_MACHINES : VerificationPolicy.SAMPLED,
+                        Lifecycle.Suspension.NONE),
                 new AbstractList<>() {
                     @Override
                     public ClusterView.ShardView get(int shard) {

@@ -15,11 +15,13 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.CountingEngine;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.run.TestReports;
+import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.ShardSet;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +33,14 @@ import org.junit.jupiter.api.Test;
 class BarrierTest implements Barrier.Host {
     private final FakeServices services = new FakeServices();
     private final TickWindow window = new TickWindow(Frontier.createInitial(2, new long[1]));
-    private final Barrier barrier =
-            new Barrier(services, TestReports.EPOCH, new CountingEngine(), window, new long[1], this);
+    private final Barrier barrier = new Barrier(
+            services,
+            TestReports.EPOCH,
+            new CountingEngine(),
+            window,
+            new long[1],
+            ClusterStateMachine.FORMAT_VERSION,
+            this);
     private final Jobs jobs = new Jobs(services, TestReports.EPOCH);
     private final Map<String, Integer> lastTicks = new HashMap<>();
     private final List<String> mismatches = new ArrayList<>();
@@ -71,7 +79,7 @@ class BarrierTest implements Barrier.Host {
     @Test
     void detectsSecondExecutionWithAnotherResultBeforeAndAfterCompletion() {
         Report.TickReport differing = createTickReport(
-                "c", createShardReport(0, new Frontier.Shard(new LogPosition(0, 999), 0, 1, new BitSet()), 0));
+                "c", createShardReport(0, new Frontier.Shard(new LogPosition(0, 999), 0, 1, ShardSet.EMPTY), 0));
         reportTick("a", 0, 0);
         barrier.handleReport(differing);
         reportTick("b", 1, 0);
@@ -83,7 +91,7 @@ class BarrierTest implements Barrier.Host {
     @Test
     void detectsReportThatDoesNotContinueHistory() {
         barrier.handleReport(createTickReport(
-                "a", createShardReport(0, new Frontier.Shard(new LogPosition(0, 999), 0, 1, new BitSet()), 0)));
+                "a", createShardReport(0, new Frontier.Shard(new LogPosition(0, 999), 0, 1, ShardSet.EMPTY), 0)));
         reportTick("b", 1, 0);
         barrier.releaseNextTick(jobs);
         reportTick("b", 1, 1);
@@ -97,7 +105,7 @@ class BarrierTest implements Barrier.Host {
     void detectsReportExecutedWithOtherGlobals() {
         completeTickAndReleaseNext(0);
         reportTick("b", 1, 1);
-        var result = new Frontier.Shard(getPosition(1), 0, 2, new BitSet());
+        var result = new Frontier.Shard(getPosition(1), 0, 2, ShardSet.EMPTY);
         barrier.handleReport(createTickReport("a", createShardReport(0, result, 0, new long[] {3})));
 
         assertEquals(List.of("a shard=0 tick=1"), mismatches);
@@ -106,8 +114,8 @@ class BarrierTest implements Barrier.Host {
 
     @Test
     void refusesTickThatLosesSignal() {
-        barrier.handleReport(
-                createTickReport("a", createShardReport(0, new Frontier.Shard(getPosition(0), 0, 1, new BitSet()), 1)));
+        barrier.handleReport(createTickReport(
+                "a", createShardReport(0, new Frontier.Shard(getPosition(0), 0, 1, ShardSet.EMPTY), 1)));
         reportTick("b", 1, 0);
         barrier.releaseNextTick(jobs);
         reportTick("a", 0, 1);
@@ -120,10 +128,9 @@ class BarrierTest implements Barrier.Host {
     @Test
     void releasesSleepingShardOnlyForBatch() {
         barrier.handleReport(createTickReport(
-                "a",
-                createShardReport(0, new Frontier.Shard(getPosition(0), 0, 9, BitSet.valueOf(new long[] {2})), 0)));
-        barrier.handleReport(
-                createTickReport("b", createShardReport(1, new Frontier.Shard(getPosition(0), 0, 9, new BitSet()), 0)));
+                "a", createShardReport(0, new Frontier.Shard(getPosition(0), 0, 9, ShardSet.of(1)), 0)));
+        barrier.handleReport(createTickReport(
+                "b", createShardReport(1, new Frontier.Shard(getPosition(0), 0, 9, ShardSet.EMPTY), 0)));
         barrier.releaseNextTick(jobs);
 
         assertEquals(List.of("b tick=1 [1]"), takeReleases());
@@ -170,20 +177,26 @@ class BarrierTest implements Barrier.Host {
         for (int shardCount : List.of(1, 63, 64, 65, 200)) {
             List<Integer> indexes = IntStream.range(0, shardCount).boxed().toList();
             List<Frontier.Shard> shards = indexes.stream()
-                    .map(_ -> new Frontier.Shard(getPosition(0), 0, 1, new BitSet()))
+                    .map(_ -> random.ints(random.nextInt(shardCount + 1), 0, shardCount)
+                            .distinct()
+                            .sorted()
+                            .toArray())
+                    .map(destinations -> new Frontier.Shard(getPosition(0), 0, 1, ShardSet.of(destinations)))
                     .toList();
-            shards.forEach(
-                    shard -> random.ints(shardCount / 2 + 1, 0, shardCount).forEach(shard.destinations()::set));
             Order.Release release = new Manifests(new Frontier(0, new long[0], shards, 0, 0, -1))
                     .createRelease(TestReports.EPOCH, globals -> globals, new SetupRounds(), indexes, 0);
 
             for (Order.ShardRelease manifest : release.shards()) {
                 assertEquals(
                         indexes.stream()
-                                .filter(source ->
-                                        shards.get(source).destinations().get(manifest.shard()))
+                                .filter(source -> Arrays.binarySearch(
+                                                shards.get(source)
+                                                        .destinations()
+                                                        .toArray(),
+                                                manifest.shard())
+                                        >= 0)
                                 .toList(),
-                        manifest.sources().stream().boxed().toList());
+                        Arrays.stream(manifest.sources().toArray()).boxed().toList());
             }
         }
     }

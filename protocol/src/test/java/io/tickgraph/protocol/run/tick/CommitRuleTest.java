@@ -2,22 +2,18 @@ package io.tickgraph.protocol.run.tick;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static io.tickgraph.protocol.run.TestReports.getPosition;
+import static io.tickgraph.protocol.run.tick.TestWindows.createFrontier;
+import static io.tickgraph.protocol.run.tick.TestWindows.createTick;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
-import io.tickgraph.protocol.state.RunEvent;
-import io.tickgraph.protocol.state.TickSummary;
-import io.tickgraph.protocol.state.TickTimings;
-import io.tickgraph.protocol.state.VerifiedTicks;
 import io.tickgraph.storage.LogPosition;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,18 +21,13 @@ import org.junit.jupiter.api.Test;
 class CommitRuleTest {
     private static final long TIMEOUT_NANOS = SECOND_NANOS;
 
-    private final TickWindow window = new TickWindow(createFrontier(4, 4, new long[0]));
-    private CommitRule rule = new CommitRule(window, false, false);
+    private final TickWindow window = TestWindows.createWindow();
+    private CommitRule rule = new CommitRule(window, VerificationPolicy.SAMPLED);
     private long nowNanos;
-
-    CommitRuleTest() {
-        window.addTick(createTick(5, 5, new long[0]));
-        window.addTick(createTick(6, 6, new long[0]));
-    }
 
     @Test
     void commitsOnlyWhatTwoMachinesHave() {
-        var forked = new CommitRule.Confirmation("c", new LogPosition(6, 999), 6, -1, true);
+        var forked = new CommitRule.Confirmation("c", new LogPosition(6, 999), 6, -1, -1, true);
         for (int round = 0; round < 2; round++) {
             assertEquals(4, findTick(confirmTick("a", 6), confirmTick("a", 6), confirmTick("b", 3), forked));
             nowNanos += 60 * TIMEOUT_NANOS;
@@ -60,7 +51,7 @@ class CommitRuleTest {
                 findTick(
                         confirmTick("a", 6),
                         confirmTick("b", 6),
-                        new CommitRule.Confirmation("c", getPosition(4), 4, -1, false)));
+                        new CommitRule.Confirmation("c", getPosition(4), 4, -1, -1, false)));
     }
 
     @Test
@@ -74,28 +65,29 @@ class CommitRuleTest {
 
     @Test
     void requiresTwoExecutionsIfAllTicksAreVerified() {
-        rule = new CommitRule(window, true, false);
-        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, true);
+        rule = new CommitRule(window, VerificationPolicy.TWO_MACHINES);
+        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, -1, true);
 
         assertEquals(4, findTick(primary, confirmTick("b", 6)));
-        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, true)));
+        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, -1, true)));
     }
 
     @Test
     void requiresSecondJvmOnAnyMachineIfAllTicksAreReplayed() {
-        rule = new CommitRule(window, false, true);
-        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, true);
+        rule = new CommitRule(window, VerificationPolicy.JAR_TWO_PROCESSES);
+        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, -1, true);
 
         assertEquals(4, findTick(primary, confirmTick("b", 6)));
-        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, true)));
-        assertEquals(5, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 5, true), confirmTick("b", 6)));
-        assertEquals(4, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 6, true)));
+        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, -1, true)));
+        assertEquals(
+                5, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 5, -1, true), confirmTick("b", 6)));
+        assertEquals(4, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 6, -1, true)));
     }
 
     @Test
     void requiresProposedTickUntilItsOutcomeIsKnown() {
         var commits = new CommitTracker(new FakeServices(), window, true);
-        commits.startCommit(5, 0, 1, 0);
+        commits.startCommit(5, 0, false, 1, 0);
         assertEquals(
                 List.of(4, 5),
                 List.of(window.getCommitted().tick(), window.getRequired().tick()));
@@ -115,28 +107,10 @@ class CommitRuleTest {
             full.addTick(createTick(tick, tick, counters));
         }
         RunChange commit = new CommitTracker(new FakeServices(), full, true)
-                .startCommit(full.getCompleted().tick(), 0, 1, 0);
+                .startCommit(full.getCompleted().tick(), 0, false, 1, 0);
 
         int sizeBytes = new ClusterStateMachine().encodeCommand(new Command.UpdateRun(1, 1, 1, List.of(commit))).length;
         assertTrue(sizeBytes < 8 << 20, "sizeBytes=" + sizeBytes);
-    }
-
-    @Test
-    void announcesVerifiedCommitsOnlyWithACommit() {
-        var earlier = new RunEvent(0, RunEvent.Type.VERIFICATION, -1, 0, 0, "", VerifiedTicks.UNVERIFIED_PREFIX);
-        var details = new ArrayList<String>();
-        var standbyRule = new StandbyRule(window, rule, List.of(earlier), details::add, 0);
-        standbyRule.setAwaitedShards(BitSet.valueOf(new long[] {1}));
-        for (int standbyTick = 4; standbyTick <= 5; standbyTick++) {
-            List<CommitRule.Confirmation> confirmations = List.of(
-                    new CommitRule.Confirmation("a", getPosition(6), 6, -1, true),
-                    new CommitRule.Confirmation("b", getPosition(6), standbyTick, -1, true));
-
-            assertEquals(
-                    standbyTick,
-                    standbyRule.limitCommit(6, _ -> confirmations, 0).lastTick());
-            assertEquals(standbyTick - 4, details.size());
-        }
     }
 
     private int findTick(CommitRule.Confirmation... confirmations) {
@@ -144,17 +118,6 @@ class CommitRuleTest {
     }
 
     private static CommitRule.Confirmation confirmTick(String machine, int tick) {
-        return new CommitRule.Confirmation(machine, getPosition(tick), Integer.MIN_VALUE, -1, true);
-    }
-
-    private static Frontier createFrontier(int tick, int positionTick, long[] globals) {
-        return new Frontier(
-                tick, globals, List.of(new Frontier.Shard(getPosition(positionTick), 0, 0, new BitSet())), 0, 0, -1);
-    }
-
-    private static TickWindow.CompletedTick createTick(int tick, int positionTick, long[] counters) {
-        Frontier after = createFrontier(tick, positionTick, counters);
-        return new TickWindow.CompletedTick(
-                after, after, new TickSummary(tick, 0, counters, 0, 0, 1), 0, 0, TickTimings.ZERO, 0);
+        return new CommitRule.Confirmation(machine, getPosition(tick), Integer.MIN_VALUE, -1, -1, true);
     }
 }

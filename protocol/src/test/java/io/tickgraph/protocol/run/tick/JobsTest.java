@@ -13,10 +13,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobsTest {
     private final FakeServices services = new FakeServices();
     private final Jobs jobs = new Jobs(services, TestReports.EPOCH);
+
+    @ParameterizedTest
+    @CsvSource({"256, 2", "4096, 1"})
+    void repeatsRequestPerShardOnlyIfAllTermsFitTogether(int shardCount, int expectedRequestCount) {
+        jobs.setRouting(new Routing(1, List.of(new Routing.Target(TestReports.createIdentity("w0"), List.of(0, 1)))));
+        jobs.startJob(
+                new Job.Setup(new long[0], 60_000, shardCount),
+                Frontier.createInitial(shardCount, new long[0]),
+                _ -> {});
+        assertEquals(List.of(List.of(0, 1)), takeRequests());
+        services.nowNanos += services.getSettings().run().jobResendIntervalNanos();
+        jobs.resendOverdueRequests();
+        assertEquals(expectedRequestCount, takeRequests().size());
+    }
 
     @Test
     void requestsLargeTermsFromFewWorkersAndMergesThemOnArrival() {
@@ -27,7 +43,8 @@ class JobsTest {
                                 new Routing.Target(TestReports.createIdentity("w" + shard), List.of(shard, shard + 1)))
                         .toList()));
         var results = new ArrayList<Report.JobResult>();
-        jobs.startJob(new Job.Setup(new long[0], 100 << 20), Frontier.createInitial(6, new long[0]), results::addAll);
+        jobs.startJob(
+                new Job.Setup(new long[0], 100 << 20, 6), Frontier.createInitial(6, new long[0]), results::addAll);
         assertEquals(List.of(List.of(0, 1), List.of(2, 3)), takeRequests());
 
         sendTerm(0, 1);

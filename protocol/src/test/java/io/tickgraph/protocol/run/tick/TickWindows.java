@@ -9,9 +9,13 @@ public final class TickWindows {
     private TickWindows() {}
 
     public static void commitTick(TickWindow window, Frontier frontier) {
+        completeTick(window, frontier);
+        window.setCommittedTick(frontier.tick());
+    }
+
+    public static void completeTick(TickWindow window, Frontier frontier) {
         var summary = new TickSummary(frontier.tick(), 0, new long[0], 0, 0, 1);
         window.addTick(
                 new TickWindow.CompletedTick(window.getCompleted(), frontier, summary, 0, 0, TickTimings.ZERO, 0));
-        window.setCommittedTick(frontier.tick());
     }
 }

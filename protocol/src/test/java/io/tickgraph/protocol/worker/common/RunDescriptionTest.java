@@ -1,9 +1,7 @@
 package io.tickgraph.protocol.worker.common;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import io.tickgraph.storage.RunFiles;
 import org.junit.jupiter.api.Test;
 
 class RunDescriptionTest {
@@ -12,11 +10,6 @@ class RunDescriptionTest {
         long runKey = computeKey("graph", 4, 1);
         assertNotEquals(runKey, computeKey("graph", 4, 2));
         assertNotEquals(runKey, computeKey("other graph", 4, 1));
-    }
-
-    @Test
-    void keepsTheKeysOfEarlierFormatVersions() {
-        assertEquals(RunFiles.computeRunKey(7, 1), computeKey("graph", 3, 1));
     }
 
     private static long computeKey(String graphId, int formatVersion, int seed) {

@@ -57,7 +57,7 @@ class BatchSenderTest {
         int[] offsets = IntStream.rangeClosed(0, SHARD_COUNT)
                 .map(shard -> shard * BATCH_BYTES)
                 .toArray();
-        LoadedShard primary = LoadedShards.createWithOutbox(new BatchSet(outboxBytes, offsets));
+        LoadedShard primary = LoadedShards.createWithOutbox(BatchSet.createFromDenseOffsets(outboxBytes, offsets));
         var sender = new BatchSender(
                 environment,
                 new RunDescription(new PeerMessage.RunGeneration(1, 0), null, null, List.of(), 0),
@@ -65,7 +65,7 @@ class BatchSenderTest {
                 peerCount -> TOTAL_QUEUE_LIMIT_BYTES / peerCount,
                 () -> true,
                 _ -> primary,
-                (_, _, _) -> {});
+                (_, _) -> {});
         return sender.routeOutboxes(0, BitSet.valueOf(new long[] {1}));
     }
 

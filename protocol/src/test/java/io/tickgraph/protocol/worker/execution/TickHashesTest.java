@@ -15,7 +15,7 @@ final class TickHashesTest {
     }
 
     private static LogPosition computePosition(long auxiliaryHash) {
-        var result = new TickResult(BatchSet.createEmpty(1), 7, auxiliaryHash, new long[0], 1, 0, 0, new byte[0]);
+        var result = new TickResult(BatchSet.EMPTY, 7, auxiliaryHash, new long[0], 1, 0, 0, new byte[0]);
         var flow = new Report.Flow(0, 0);
         return TickHashes.computePosition(LogPosition.INITIAL, 0, new long[0], result, flow, flow, 0);
     }

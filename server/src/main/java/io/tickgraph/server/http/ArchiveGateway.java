@@ -1,0 +1,43 @@
+package io.tickgraph.server.http;
+
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.archive.ArchiveCluster;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.function.Function;
+
+/** Gives the archive subsystem the access to the cluster that request threads have. */
+record ArchiveGateway(ClusterGateway cluster, ClusterBlobs blobs, ScenarioLoader scenarios) implements ArchiveCluster {
+    @Override
+    public ClusterState readState() {
+        return cluster.readState();
+    }
+
+    @Override
+    public ClusterState proposeCommand(Command command) {
+        return cluster.proposeInParts(command);
+    }
+
+    @Override
+    public <T> T queryService(Function<ClusterService, T> getter) {
+        return cluster.queryService(getter);
+    }
+
+    @Override
+    public RunRecord loadLineage(RunRecord run) {
+        return scenarios.loadLineage(run);
+    }
+
+    @Override
+    public byte[] readBlob(BlobRef blob) {
+        return blobs.readBlob(blob);
+    }
+
+    @Override
+    public void replicateBlobs(List<BlobRef> blobs) {
+        this.blobs.replicateBlobs(blobs);
+    }
+}
