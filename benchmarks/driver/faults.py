@@ -1,7 +1,8 @@
 """The standard fault load.
 
 Every machine derives the same schedule from the seed and the run's progress, and applies it to its own processes, so
-machines need no connection to each other. Each fault is printed with its Unix time.
+machines need no connection to each other. Each fault is printed with its Unix time. A process cannot cut its machine's
+power or network, so those faults are only announced, for the operator of the machines to apply.
 """
 
 import contextlib
@@ -22,6 +23,11 @@ RESTART_SECONDS = 20
 # Targets are selected this long before a fault, since the takeover or failover that follows it changes them.
 SELECTION_LEAD_TICKS = 50
 MIN_TICK_SECONDS = 0.006
+# 'crash' kills a machine's processes in place of 'power_loss'. 'replicas' erases all those of shard 0.
+FAULT_KINDS = ("pause", "power_loss", "partition", "coordinator", "crash", "replicas")
+STANDARD_FAULT_KINDS = FAULT_KINDS[:4]
+# The target of an announced fault is exempt from pauses for this long, so that it keeps its primaries until the fault.
+ANNOUNCEMENT_SECONDS = 15
 
 
 class Processes(Protocol):
@@ -34,16 +40,26 @@ class Processes(Protocol):
 
 
 class FaultLoad:
-    """Pauses a random executing worker at regular ticks, unless an eighth of the run's workers are paused."""
+    """Each fault hits a random primary of the run. A pause is skipped while an eighth of all workers are paused."""
 
-    def __init__(self, cluster: dict[str, Any], seed: int, processes: Processes, kinds: set[str]) -> None:
-        """kinds is a subset of 'pause', 'crash', 'coordinator' and 'replicas' (the loss of all those of shard 0)."""
+    def __init__(
+        self,
+        cluster: dict[str, Any],
+        seed: int,
+        processes: Processes,
+        kinds: set[str],
+        announce_fault: Callable[[str], object] = lambda _: None,
+    ) -> None:
+        """kinds is a subset of FAULT_KINDS. announce_fault takes the description of a power loss or partition."""
         self._reader = ClusterReader(cluster)
         # Only the run's coordinator has tick times. With one reader, every machine would then poll that coordinator.
         self._tick_time_reader = ClusterReader(cluster)
         self._seed = seed
         self._processes = processes
         self._kinds = kinds
+        self._announce_fault = announce_fault
+        self._worker_count = 0
+        self._announcement_times: dict[str, float] = {}
         self._resume_times: dict[str, float] = {}
         self._is_finished = threading.Event()
         self._repairs: list[threading.Thread] = []
@@ -52,6 +68,7 @@ class FaultLoad:
         """Returns when the run has ended and every fault is repaired."""
         path = f"runs/{run_id}"
         status = self._reader.get_json(path)
+        self._worker_count = len(self._reader.get_json("cluster")["workers"])
         try:
             for tick, kinds in self._list_faults(status["committed_tick"], status["final_tick"]):
                 coordinator = self._wait_for_tick(path, tick - SELECTION_LEAD_TICKS)["coordinator"]
@@ -69,6 +86,8 @@ class FaultLoad:
     def _list_faults(self, committed_tick: int, final_tick: int) -> list[tuple[int, set[str]]]:
         ticks_by_kind = {
             "pause": set(range(PAUSE_INTERVAL_TICKS, final_tick, PAUSE_INTERVAL_TICKS)),
+            "power_loss": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
+            "partition": {final_tick * 5 // 8},
             "crash": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
             "coordinator": {final_tick * 3 // 8 // PAUSE_INTERVAL_TICKS * PAUSE_INTERVAL_TICKS or final_tick // 2},
             "replicas": {final_tick * 19 // 20},
@@ -90,14 +109,25 @@ class FaultLoad:
         executing_names = {shard["worker"] for shard in shards}
         tick_time = self._read_tick_time(path, tick)
         paused_names = {name for name, resume_time in self._resume_times.items() if resume_time > tick_time}
+        announced_names = {
+            name
+            for name, start_time in self._announcement_times.items()
+            if tick_time < start_time + ANNOUNCEMENT_SECONDS
+        }
         candidates = sorted(
-            executing_names - paused_names, key=lambda name: random.Random(f"{self._seed} {tick} {name}").random()
+            executing_names - paused_names - announced_names,
+            key=lambda name: random.Random(f"{self._seed} {tick} {name}").random(),
         )
-        if "pause" in kinds and candidates and 8 * len(paused_names) < len(executing_names | paused_names):
+        erases_disk = tick % (2 * CRASH_INTERVAL_TICKS) == 0
+        if "pause" in kinds and candidates and 8 * len(paused_names) < self._worker_count:
             self._resume_times[candidates[0]] = tick_time + PAUSE_SECONDS
             self._pause_worker(candidates[0])
         if "crash" in kinds and candidates:
-            self._crash_machine(candidates[-1], erases_disk=tick % (2 * CRASH_INTERVAL_TICKS) == 0)
+            self._crash_machine(candidates[-1], erases_disk)
+        for kind in kinds & {"power_loss", "partition"} if candidates else []:
+            self._announcement_times[candidates[-1]] = tick_time
+            suffix = ", erase its disk" if kind == "power_loss" and erases_disk else ""
+            self._announce_fault(f"{kind} of {candidates[-1]} at tick {tick}{suffix}")
         if "coordinator" in kinds:
             self._crash_machine(coordinator, erases_disk=False)
         if "replicas" in kinds:

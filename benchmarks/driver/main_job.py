@@ -1,27 +1,35 @@
 #!/usr/bin/env python3
-"""Times a job on real machines, alternating between builds. Start it on every machine with the same arguments.
+"""Times a job on real machines, alternating between variants. Start it on every machine with the same arguments.
 
 Each trial starts new processes on empty data directories, generates the graph on the workers and submits one run. The
 client machine prints a line of JSON per trial. Trial N needs its own credentials, so that machines which are still in
 the previous trial cannot join it:
 
     tickgraph cluster init --directory CONFIGS/N --coordinators HOST,HOST,HOST,HOST
+
+The client announces each power loss and partition on stderr, and the operator of the machines applies it: a partition
+for 30 s; after a power loss, the same command with --rejoin 20 s later. For fault_gaps.py, record each as a line
+'UNIX_TIME KIND WORKER' in a file trial-N/faults.txt.
 """
 
 import argparse
 import contextlib
+import copy
 import json
+import shlex
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 from cluster_api import ClusterReader, call_api, read_cluster
-from faults import FaultLoad
-from measure import check_digests, measure_run, write_commits
+from faults import FAULT_KINDS, STANDARD_FAULT_KINDS, FaultLoad
+from measure import DEFAULT_LAUNCHER, check_digests, measure_run, write_commits
 from past_ticks import measure_past_ticks
 from processes import MachineProcesses
 
@@ -33,26 +41,44 @@ FINAL_STATE_SECONDS = 3
 SILENCE_SECONDS = 8
 
 
+def create_variant_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(add_help=False)
+    group = parser.add_argument_group("options that a variant can change")
+    group.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the build")
+    group.add_argument("--workers-per-machine", type=int, default=1)
+    group.add_argument("--graph-options", default="--people 50000000 --profile regional")
+    group.add_argument("--scenario", type=Path, default=Path(__file__).resolve().parents[2] / "examples/endemic.toml")
+    group.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    group.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=list(STANDARD_FAULT_KINDS))
+    group.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
+    return parser
+
+
+def parse_variants(arguments: argparse.Namespace) -> list[argparse.Namespace]:
+    parser = create_variant_parser()
+    return [parser.parse_args(shlex.split(text), copy.deepcopy(arguments)) for text in arguments.variant or [""]]
+
+
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, parents=[create_variant_parser()]
+    )
     parser.add_argument("--role", choices=["coordinator", "worker", "client"], required=True)
     parser.add_argument("--host", required=True, help="the name under which the others reach this machine")
     parser.add_argument("--configs", type=Path, required=True, help="holds a directory of 'cluster init' per trial")
     parser.add_argument("--data-directory", type=Path, required=True, help="each trial uses and deletes a subdirectory")
     parser.add_argument("--output-directory", type=Path, required=True, help="gets logs and samples of each trial")
-    parser.add_argument("--launcher", type=Path, action="append", required=True, help="a build; repeatable")
+    parser.add_argument(
+        "--variant", action="append", metavar="OPTIONS", help="as --variant='--set ticks=9'; repeatable"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--first-trial", type=int, default=1)
     parser.add_argument("--machines", type=int, default=32, help="the number of worker machines")
-    parser.add_argument("--workers-per-machine", type=int, default=1)
-    parser.add_argument("--graph-options", default="--people 50000000 --profile regional")
-    parser.add_argument("--scenario", type=Path, default=Path(__file__).resolve().parents[2] / "examples/endemic.toml")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    parser.add_argument("--faults", nargs="*", default=["pause", "crash", "coordinator"], metavar="KIND")
     parser.add_argument("--fault-seed", type=int, default=1)
-    parser.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
     parser.add_argument("--past-ticks", nargs="*", type=int, metavar="TICK", help="to export and fork after the run")
-    parser.add_argument("--rejoin", action="store_true", help="keep the data: this machine has lost power in a trial")
+    parser.add_argument(
+        "--rejoin", type=int, metavar="TRIAL", help="continue this trial with its data, after a power loss"
+    )
     return parser.parse_args()
 
 
@@ -76,9 +102,9 @@ def wait_for_deletion(reader: ClusterReader) -> None:
         time.sleep(1)
 
 
-def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, output_directory: Path, seed: int) -> None:
+def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: Path, seed: int) -> None:
     cluster = read_cluster(config / "cluster.json")
-    command = [str(launcher), arguments.role, f"--config={config}", f"--machine={arguments.host}"]
+    command = [str(arguments.launcher.resolve()), arguments.role, f"--config={config}", f"--machine={arguments.host}"]
     if arguments.role == "coordinator":
         index = [urlsplit(url).hostname for url in cluster["api_urls"]].index(arguments.host)
         commands_by_name = {f"coordinator-{index + 1}": command}
@@ -92,7 +118,7 @@ def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, out
             for index in range(arguments.workers_per_machine)
         }
     data_directory = arguments.data_directory.resolve() / f"trial-{config.name}"
-    if not arguments.rejoin:
+    if str(arguments.rejoin) != config.name:
         shutil.rmtree(data_directory, ignore_errors=True)
     processes = MachineProcesses(commands_by_name, data_directory, output_directory)
     reader = ClusterReader(cluster)
@@ -106,7 +132,16 @@ def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, out
         processes.kill_processes(erases_disk=True)
 
 
-def measure_trial(arguments: argparse.Namespace, launcher: Path, config: Path, output_directory: Path) -> None:
+def start_announcing_faults(arguments: argparse.Namespace, cluster: dict[str, Any], seed: int) -> None:
+    processes = MachineProcesses({}, arguments.data_directory, arguments.output_directory)
+    load = FaultLoad(
+        cluster, seed, processes, set(arguments.faults), lambda text: print(f"Apply: {text}", file=sys.stderr)
+    )
+    threading.Thread(target=load.apply_to_run, args=(RUN_ID,), daemon=True).start()
+
+
+def measure_trial(arguments: argparse.Namespace, config: Path, output_directory: Path, seed: int) -> None:
+    launcher = arguments.launcher.resolve()
     cluster_path = config / "cluster.json"
     cluster = read_cluster(cluster_path)
     reader = ClusterReader(cluster)
@@ -120,14 +155,27 @@ def measure_trial(arguments: argparse.Namespace, launcher: Path, config: Path, o
     subprocess.check_call([launcher, "graph", "generate", *graph_options], stdout=sys.stderr)
     run_command = [str(launcher), "run", str(arguments.scenario), f"--graph={graph}"]
     figures, commits = measure_run(
-        [*run_command, *(f"--set={text}" for text in arguments.set)], cluster_path, lambda _: None
+        [*run_command, *(f"--set={text}" for text in arguments.set)],
+        cluster_path,
+        lambda _: start_announcing_faults(arguments, cluster, seed),
     )
     write_commits(output_directory / "commits.txt", commits)
     for name in ("events", "ticks"):
         (output_directory / f"{name}.json").write_text(json.dumps(reader.get_json(f"runs/{RUN_ID}/{name}")))
     if arguments.reference:
         figures["verified_tick_count"] = check_digests(cluster_path, RUN_ID, arguments.reference)
-    print(json.dumps({"trial": config.name, "launcher": str(launcher), **figures}), flush=True)
+    print(
+        json.dumps(
+            {
+                "trial": config.name,
+                "launcher": str(launcher),
+                "scenario": arguments.scenario.name,
+                "set": arguments.set,
+                **figures,
+            }
+        ),
+        flush=True,
+    )
     if arguments.past_ticks:
         times = measure_past_ticks(launcher, cluster_path, RUN_ID, arguments.past_ticks, output_directory)
         print(json.dumps({"trial": config.name, **times}), flush=True)
@@ -138,15 +186,16 @@ def measure_trial(arguments: argparse.Namespace, launcher: Path, config: Path, o
 
 def main() -> None:
     arguments = parse_arguments()
-    for index, launcher in enumerate(arguments.launcher * arguments.repeats):
-        config = arguments.configs.resolve() / str(arguments.first_trial + index)
+    variants = parse_variants(arguments)
+    execute_trial = measure_trial if arguments.role == "client" else serve_trial
+    for index, variant in enumerate(variants * arguments.repeats):
+        trial = arguments.first_trial + index
+        if trial < (arguments.rejoin or 0):
+            continue
+        config = arguments.configs.resolve() / str(trial)
         output_directory = arguments.output_directory / f"trial-{config.name}"
         output_directory.mkdir(parents=True, exist_ok=True)
-        if arguments.role == "client":
-            measure_trial(arguments, launcher.resolve(), config, output_directory)
-        else:
-            seed = arguments.fault_seed + index // len(arguments.launcher)
-            serve_trial(arguments, launcher.resolve(), config, output_directory, seed)
+        execute_trial(variant, config, output_directory, arguments.fault_seed + index // len(variants))
 
 
 if __name__ == "__main__":

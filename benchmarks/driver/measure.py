@@ -32,6 +32,7 @@ def measure_run(
     clock_offset = time.time() - time.monotonic()
     start_time = time.monotonic()
     run_id = subprocess.check_output([*run_command, "--cluster", str(cluster_path), "--detach"], text=True).strip()
+    submitted_time = time.monotonic()
     on_submitted(run_id)
     samples = list(watch_run(cluster, run_id, poll_seconds))
     end_time, status = samples[-1]
@@ -41,8 +42,11 @@ def measure_run(
     commits = sorted((commit_time + clock_offset, tick) for tick, commit_time in commit_times.items())
     figures = {
         "run_id": run_id,
+        "start_unix_time": start_time + clock_offset,
         "wall_seconds": end_time - start_time,
+        "submission_seconds": submitted_time - start_time,
         "first_commit_seconds": samples[0][0] - start_time,
+        "verified_tick": status.get("verified_tick"),
         **summarize_commits(commits, get_json(cluster, f"runs/{run_id}/ticks?from={status['final_tick']}")[0]),
         **summarize_activity(cluster, run_id),
     }
