@@ -1,10 +1,11 @@
 # Journal
 
-One file per design decision, with its options, measurements and wrong guesses, and one per [bug](bugs.md). [docs/](../docs)
+One file per design decision, with its options, measurements and wrong guesses, and one per [bug](bugs/README.md). [docs/](../docs)
 describes the current product.
 
 ## Measurements
 
+- [Where the main job's time goes](where-the-time-goes.md)
 - [The main job's tick on 32 machines](barrier-tail.md)
 - [The first complete version](baseline.md)
 - [Speed of a local cluster](local-cluster-speed.md)
@@ -26,7 +27,12 @@ describes the current product.
 
 ## Models and results
 
+- [Defining the event method](event-method.md)
+- [The event kernel](event-kernel.md)
+- [Attempts under hazards that are not uniform](detailed-attempts.md)
+- [Using the Vector API](vector-api.md)
 - [The epidemic model, outputs and selections by column](epidemic-columns.md)
+- [The work of an epidemic that does not depend on signals](updates-by-column.md)
 - [Correcting the epidemic model of 0.2.0](epidemic-corrections-0.2.0.md)
 - [Correcting the epidemic model](epidemic-corrections.md)
 - [Signals of the epidemic model](epidemic-signals.md)
@@ -36,6 +42,7 @@ describes the current product.
 - [One reader for the users' tables](input-tables.md)
 - [The second execution of a jar](jar-replay.md)
 - [Standbys by default](default-standbys.md)
+- [One verification policy](verification-policy.md)
 - [A jar that follows the rules and is still not deterministic](model-determinism.md)
 - [A model that exits or fills the heap](model-isolation.md)
 - [Several model classes in one JVM](model-specialization.md)
@@ -89,9 +96,14 @@ describes the current product.
 - [Start-up time and memory of the processes](process-footprint.md)
 - [One codec for messages and stored commands](record-codec.md)
 - [Compute threads run at nice 5](thread-priorities.md)
+- [The check of a graph copy gates the commit, and a standby replaces it](graph-copy-check.md)
+- [Standbys take idle time until they lag](standby-priority.md)
+- [A pause costs a takeover: reserves](reserves.md)
 - [The order and size of a worker's tasks](tick-tasks.md)
+- [A tick's cost per shard and per pair of shards](sparse-ticks.md)
 - [The transport runs on the node's event loop](transport.md)
 - [The start of a run on new processes](warm-up.md)
+- [The time until the first commit](first-commit.md)
 - [A worker's cost outside the executors](worker-overhead.md)
 
 ## Testing
@@ -101,17 +113,20 @@ describes the current product.
 - [Independent check](independent-check.md)
 - [What the simulation checks, and what it found](simulation.md)
 - [Testing from outside, with real processes](system-tests.md)
+- [The duration of `bin/test`](ci-time.md)
 
 ## Protocol and storage
 
 - [Admission, fair sharing and pre-emption](admission.md)
 - [400 million people for 20,000 ticks](lab-run.md)
+- [Which coordinator drives a run](coordinator-choice.md)
 - [The cost of a run's coordinator](coordinator-cost.md)
 - [Automatic snapshots](automatic-snapshots.md)
 - [Shards of 3 GB without standbys](heavy-recovery.md)
 - [Restarting a whole cluster](restart-time.md)
 - [Restarting all workers while the coordinators stay up](mass-restart.md)
 - [Backups on the coordinators](backups.md)
+- [Archives](archives.md)
 - [Deleting blobs with soft state only](blob-deletion.md)
 - [Placing and transferring blobs](blob-transfer.md)
 - [Blocked ticks and paused model processes](blocked-tasks.md)
@@ -125,6 +140,8 @@ describes the current product.
 - [What finished runs cost the coordinators](finished-runs.md)
 - [Heavy state and hubs](heavy-state.md)
 - [A commit log whose size does not depend on history](history-offloading.md)
+- [References instead of scenarios and snapshots in the commit log](commit-log-references.md)
+- [Logs and checkpoints as a cache](formats-as-cache.md)
 - [Incremental checkpoints](incremental-checkpoints.md)
 - [Where signals are logged](log-placement.md)
 - [Lost blobs, scrubbing and eviction](lost-blobs.md)
@@ -133,6 +150,7 @@ describes the current product.
 - [Reading many tables from Python](python-table-reads.md)
 - [Repairing heavy replicas](repair-throttle.md)
 - [Which machines share a shard](replica-sets.md)
+- [Few and punctual primaries](primary-machines.md)
 - [In-sync sets without the commit log](replica-verification.md)
 - [Run-ahead](run-ahead.md)
 - [Which machines concurrent runs get](run-placement.md)

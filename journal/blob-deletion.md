@@ -52,4 +52,4 @@ Both cost a recomputation, not a result.
 | Keep a list of claims per copy, and let the leader track which run has added its reference | Not built. It solves neither the hour, nor a run that stores an equal blob twice |
 | The run's coordinator confirms its pending blobs again every 10 s | Chosen. It reuses the version rule, and sends nothing for a blob that is registered within 10 s |
 
-The other coordinators [forward the renewals](bug-k10-shared-blob-deleted-during-partition.md), since the leader may reach a holder that the run's coordinator does not.
+The other coordinators [forward the renewals](bugs/k10-shared-blob-deleted-during-partition.md), since the leader may reach a holder that the run's coordinator does not.

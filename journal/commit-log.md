@@ -44,7 +44,7 @@ Check each of these when Ratis is upgraded.
 | A snapshot is sent with the leader's current configuration, which the follower adopts even from a rejected chunk | Source | The snapshot's own configuration, on the last chunk only |
 | The log is purged before a received snapshot is synced | Independent check, from the source | `SnapshotReceiver` syncs it, then sends Ratis an empty last chunk |
 | A segment whose last append is torn is refused. Segments are preallocated, so Ratis's rule for an early end of file never applies | Source, then a test | `SegmentRepair` truncates at an entry with an unwritten sector. Ratis's own lenient policy would also drop everything after a bit flip |
-| A crash during a roll, a truncation, a purge or a snapshot's installation can leave segments that it refuses or misreads | Independent test, then the source | `SegmentRepair`; see [the list of operations](bug-crash-during-snapshot-install.md) |
+| A crash during a roll, a truncation, a purge or a snapshot's installation can leave segments that it refuses or misreads | Independent test, then the source | `SegmentRepair`; see [the list of operations](bugs/crash-during-snapshot-install.md) |
 | A failed write ends a candidate's election thread, and it never stands again | Independent check: full disks | A candidate that sends no request for 3 s beyond its timeout is restarted |
 | A server never closes if its state machine updater fails meanwhile, so the process exited after 60 s | Independent check: a leader's full disk | `UpdaterStopper`, through reflection. Interrupting the close would leave that thread spinning |
 | Votes depend on the voter's configuration | Independent check | See [coordinator-membership.md](coordinator-membership.md) |

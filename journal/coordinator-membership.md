@@ -62,4 +62,4 @@ that another follower has; that rule comes from the source and has no test of it
 - Two outdated disks plus a lagging voter can elect a leader without committed entries. Only a process that has seen
   those entries detects it, and the leader then halts. Without such a witness, a coordinator that returns later with the
   current log joined the new history and deleted that log, until
-  [coordinators stored a witness too](bug-known-k1-two-outdated-coordinators.md).
+  [coordinators stored a witness too](bugs/known-k1-two-outdated-coordinators.md).

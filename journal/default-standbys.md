@@ -1,8 +1,10 @@
 # Standbys by default
 
+This is the design of release 0.3.0. [One verification policy](verification-policy.md) has since closed its gaps.
+
 ## The problem
 
-A built-in model [committed a miscalculated tick](bug-k3-miscalculation-is-committed.md) unless its scenario had `verify = "all"`. Only a second
+A built-in model [committed a miscalculated tick](bugs/k3-miscalculation-is-committed.md) unless its scenario had `verify = "all"`. Only a second
 execution before the commit can find a wrong computation. The default had to get one, without stopping any run that fitted before.
 
 ## Options
@@ -42,7 +44,7 @@ two runs cannot overcommit a machine for long. Three things that used spare memo
 - Migrations for balance still need spare memory or the shard's standby. That costs only speed.
 
 **Slow workers.** Primaries leave a slow worker, but its standbys would have set the rate of commits. They move to another member at three
-times the median execution time. A worker without primaries [needs its own measurement](bug-slow-standby-sets-commit-rate.md).
+times the median execution time. A worker without primaries [needs its own measurement](bugs/slow-standby-sets-commit-rate.md).
 
 **Compatibility.** The mode is part of the stored scenario, and no digest depends on it. Format versions 1 to 3 stored `"sampled"` whether or not
 the user chose it, so their runs keep it and their forks get the default. The manifests of new results say `"standby"`, also after a local run,

@@ -50,4 +50,4 @@ one by one.
 ## Left as it is
 
 The heap grows by 1.4 KB per finished run of one shard, and by more with more shards, since the blob index has every snapshot file. `GET /runs`
-returns all runs in one response. A record [above 64 MiB](bug-large-finished-runs-block-submissions.md) stays in the log.
+returns all runs in one response. Scenarios and snapshot manifests [left the log later](commit-log-references.md).

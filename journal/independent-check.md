@@ -5,8 +5,8 @@
 The tests and the simulation were written with the code and share its assumptions; the simulation does not run Ratis at
 all. This check lists what the requirements and the documents promise, records what clients send and receive while
 machines fail under load, and compares the record with each promise. The histories of real machines were checked twice:
-by `tickgraph check`, and by a separate script that shares no code with it. The last two sections cover
-[version 0.2.0](#version-020) and [its corrections](#after-the-corrections-of-020), and the others 0.1.0.
+by `tickgraph check`, and by a separate script that shares no code with it. The sections before
+[version 0.2.0](#version-020) cover 0.1.0, and [the last](#after-030) covers the changes since 0.3.0.
 
 ## Promises
 
@@ -158,7 +158,7 @@ Wrong guesses:
 | With one of three disks full, a run with outputs never completes | Reproduced, `CapacityTest` | Two copies suffice for recomputable blobs |
 | A run that can never fit holds the memory that a later run needs | Reproduced, `CapacityTest` | It yields |
 | An intact checkpoint that cannot be restored is copied forever | Seen on real machines; `DamagedFileTest` | A reported fault |
-| A fork may change the columns of an ancestor's table | Code; `ArchiveTest` | Checked against all ancestors at submission |
+| A fork may change the columns of an ancestor's table | Code; `ArtifactTest` | Checked against all ancestors at submission |
 
 A wrong guess: that a checkpoint without an fsync before its commit is unsafe. It has a temporary name, is synced through
 the same descriptor before its rename, and the log is truncated only after the directory's fsync.
@@ -349,7 +349,7 @@ Reading found that a pause could cost an uncommitted snapshot [all of its copies
 
 | Changed test | Verdict |
 |---|---|
-| `ArchiveTest`'s recovery from automatic snapshots | The rewrite was weaker, since no shard kept a replica. It also could not pass: without any worker the reason is "Too few machines", and it killed dead processes. It now requires the pause and the recomputation, beside intact replicas |
+| `ArtifactTest`'s recovery from automatic snapshots | The rewrite was weaker, since no shard kept a replica. It also could not pass: without any worker the reason is "Too few machines", and it killed dead processes. It now requires the pause and the recomputation, beside intact replicas |
 | `World.recordBlob` takes only intact content | Stricter: a damaged copy could pass for an intact one before |
 | `BackupTest` | Follows a changed rule, but no longer required that coordinators free a finished run's backups. Restored |
 | `AdmissionTest.dropsBackupOfACancelledRunForAWaitingRun` | Follows a changed rule, but no longer required that disk pressure drops only what is needed. Restored |
@@ -357,7 +357,7 @@ Reading found that a pause could cost an uncommitted snapshot [all of its copies
 | The dashboard's row for a failed coordinator | Removed with [its feature](time-lost.md#coordinators). The summary of a paused coordinator had lost its test too. Restored |
 | `FramesTest`, `RunReassignmentTest` | Stricter |
 
-The timeout that had prompted the rewrite of `ArchiveTest` was not reproduced. It was attributed to migrations, but there are two other candidates. The test killed the
+The timeout that had prompted the rewrite of `ArtifactTest` was not reproduced. It was attributed to migrations, but there are two other candidates. The test killed the
 workers directly after a snapshot, whose tick was the committed one in one trial, and such a snapshot is loaded without a recomputation. Also, it awaited a `pause`
 event, which keeps only the first reason of a pause. The test now depends on none of the three.
 
@@ -395,7 +395,7 @@ Reading found no defect.
 
 | Changed test | Verdict |
 |---|---|
-| `ArchiveTest`'s recovery, 21bdb902 against the version before d5e2a63e | Stricter: the same four disks are lost, and it also requires the pause at the committed tick and its recomputation. The surviving worker now restarts, so it keeps no executors |
+| `ArtifactTest`'s recovery, 21bdb902 against the version before d5e2a63e | Stricter: the same four disks are lost, and it also requires the pause at the committed tick and its recomputation. The surviving worker now restarts, so it keeps no executors |
 | `MemoryCorruptionTest`'s globals from an unverified result | Stricter: the eight former trials keep their comparison, and eight forced ones must each discard ticks, instead of one in all |
 | `TickTasksTest`, deleted with its class | Its orders and its deadlock are now in `FairTaskQueueTest` and `NodeRuntimeTest` |
 | The deferral of log records, now in `VerificationQueueTest` | Follows the changed timer, which it requires to expire after exactly 50 ms |
@@ -406,3 +406,46 @@ Reading found no defect.
 
 It ran on e7d0ae1a with seed 7319, and was stopped after 160 faults, before its history was checked. It has no verdict. Its review found the
 [stalled replication](traffic-pacing.md#a-deleted-runs-snapshot), and accepted that the simulation records a blob's content before damaging it.
+
+## After 0.3.0
+
+Each round had 4 coordinators and 5 workers on 3 cores of a loaded machine, one network namespace per process, and a new seed.
+The workload gained two scenarios with the event method, one of them without output tables so that the kernel tabulates its changes.
+
+| Build | Seed | Faults for | Faults | Requests | Runs | Ticks | Workload | Outcome |
+|---|--:|--:|--:|--:|--:|--:|---|---|
+| 13316aef | 5101 | 150 s | 33 | 6,332 | 22 | 5,629 | 3 runs at a time | No violation |
+| d4110b47 | 6203 | 330 s | 73 | 12,911 | 146 | 24,165 | 3 | No violation |
+| 784c8a83 | 7417 | 210 s | 56 | 6,892 | 94 | 16,306 | 1, since only a run alone gets reserves | No violation |
+| 784c8a83 | 8527 | 330 s | 54 | 17,424 | 121 | 12,338 | 4, also a jar | No violation |
+| beb5a559 | 9631 | 130 s | 25 | 4,649 | 80 | 11,102 | 3 | No violation |
+
+These rounds had no power loss, archive, vector loop or concentrated run. Scripts on real processes covered the last three, with
+pauses, kills and empty disks but without partitions:
+
+| Subject | Check | Outcome |
+|---|---|---|
+| The main job's scenario | 20,000 ticks of 8,000 people on 4 machines, under 11 and 5 faults | `ticks.csv` equals that of 0.3.0's reference engine, and `verified_tick` is 20,000 |
+| The upgrade | A cluster of 0.3.0 with finished, paused and running runs, forks and snapshots; a kill during its recomputations; then archives of three runs, restored elsewhere | Ticks, transitions and exports equal those of 0.3.0 |
+| `per_tick` | Four examples and a fork of each, on both releases. The reference engine shares the model, so it could not show a changed rule | Equal, except for the added rows of zeros |
+| Concentration | 16 workers, in a build patched to give a small graph all of them; pauses of a shard's three members, and drains | 30,700 ticks in two runs equal the reference |
+| Vector loops | Workers with AVX-512, AVX2 and the scalar loops execute each other's ticks of six scenarios | No difference |
+| The event kernel | 800 random models of 2 to 17 states, with forks and the vector loops, in the differential test | No difference |
+| Archives | Loss of all workers' disks, a kill of the cluster, restored forks, and reads during updates | **One defect**, below |
+| `--drain-timeout` | SIGTERM to one worker and to three of four; a kill just after a SIGTERM | The drains are undone, and the run equals the reference |
+| Simulation | 1,160 runs of new seeds in six modes | No failure |
+
+**A restored fork of a fork could hang the coordinator**, again after each restart. `RunSpec.mapLineage` rebuilt an origin from the
+unchanged spec whenever its ancestor had changed too, so the run kept its parent's id from the other cluster. It was restored under that
+very id, and the walk over its ancestors never ended. With any other id, it would have been taken for the fork of an unrelated run. The existing
+test had only one ancestor. `ArchivingTest.keepsNoRunIdOfItsClusterInForkOfFork` fails without the fix.
+
+| Changed test | Verdict |
+|---|---|
+| `LargeRecordTest` requires a small state instead of a catalog page | As strict for the limit that it guards. It now also requires that the state was large before |
+| `RunCleanupTest`, `CatalogSimulationTest`, `CommitRuleTest`, `DeferredVerificationTest` | Follow renamed or moved data, or add faults |
+| `MiscalculationTest` injects again if a reserve got the fault | As strict: each injection must be reported, and one must discard ticks |
+| `MiscalculatingWorkerTest`'s pair | Now names the identified machine. It allows one identified follower, because a reserve also executes |
+| `DamagedProgramTest` has no memory for reserves | Keeps the replay that it tests |
+| `TraceTest`'s balancing has another synthetic load | Its limits are unchanged, but it no longer covers punctual machines that are short of CPU time, where migrations gain nothing |
+| `WorkerFailureTest.replaysOnlyShardsOfKilledWorker` | It failed at a load of 150, when a second worker missed the failure detector's timeout. Replays must now equal the takeovers from the killed worker and from those logged as silent, and must spare some shard. Checked separately from its author |

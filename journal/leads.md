@@ -1,10 +1,13 @@
 # Leads
 
 Suspicions from the independent tests, by models, and from the fixes. None has been reproduced with a script unless it says so.
-Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
+Remove a lead when it becomes a [bug](bugs/README.md) or is ruled out.
 
 ## Storage and coordinators
 
+- `UpgradeCheck` reads only resident scenarios and snapshots, which is all that format versions up to 4 have. The next format version must make it read their blobs.
+- While the other coordinators' disks are full, the leader writes a run's manifests again every 30 s, and each copy stays for an hour.
+- The size estimates count one byte per character, so other scripts than Latin can exceed them threefold.
 - `status` and sweeps fail until the runs of a lost catalog page are deleted. Leaders that each last under 15 s start no repair.
 - A replaced coordinator's machine may act as the leader for its first 3 s if its replacement leads.
 - A voter rewrites its open segment at every start, so several on one nearly full disk may exceed the workers' reserve.
@@ -24,7 +27,7 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
   An excluded machine gets no new replicas, so a run on three machines may keep two copies.
 - On two machines, a faulty one can make a tick that was executed once suspect, through two recomputations. A new `"sampled"` fork of an earlier release's jar is repaired by one execution.
 - A miscalculation inside the encoder of a checkpoint is found only by a replay of later records. Runs of earlier releases do not compare state outside the digest.
-- A fork that replaces the jar of an earlier release's run can still [fail its recovery from tick 0](bug-old-payloads-fail-fork-recovery.md).
+- A fork that replaces the jar of an earlier release's run can still [fail its recovery from tick 0](bugs/old-payloads-fail-fork-recovery.md).
 - After a relative had lowered a run's suspect tick, an obsolete failed repair made `results` fail for about a minute. Seen once.
 - The recomputation for an export or fork of an earlier release's run, or of its fork, compares only digests and counters with the history.
 - A recovery of an earlier release's run that miscalculates only rows or signals is reported as a difference of that run.
@@ -53,15 +56,20 @@ Remove a lead when it becomes a [bug](bugs.md) or is ruled out.
 
 ## Clients and the importer
 
-- The tables of scenarios and a sweep's samples accept fields that span lines, so two stray quotes are not detected there.
 - A restoration between a sweep's upload and its first submission is not detected. `check` does not detect one either.
 - An exported row that equals its whole header is refused by the printed import command, with a remedy.
-- The rule for commented rows does not span the parts of EpiHiper, SocioPatterns or Graphalytics vertex files.
 - After a restoration, a run id that a user has stored may name another run, and `run --output` may have written ticks that the run no longer has.
 - Python's `read_table(last_tick=...)` of a failed run stops waiting after 60 s of a recomputation.
-- `probability = 1` is still uncertain if the recipient's multipliers are below 1e-53.
 - `results` needs heap for one shard's output of one tick, and its disk estimate omits the downloaded parts.
 - `run` without `--detach` waits without limit, with a message, while its submission gets 503.
+
+## Accepted input that is left so
+
+- Under another extension than `.tgf`, a TGF file with a one-word label on every vertex and none on an edge is imported as an edge list. Seen.
+  It is a valid edge list with a comment, so any rule about its content would refuse valid files. A user would have to rename a file whose format
+  is documented as unsupported, and whose own extension is refused. With no vertex labels, or with edge labels, the field counts refuse it.
+- `ticks = 44202` runs that many ticks, although it could be a spreadsheet's date. No spreadsheet supplies it, since samples and grids may not
+  set `ticks`. The run then has every intended tick with its right values, and shows its length. 43,830 is also a valid run of 120 years.
 
 ## Not tested independently
 

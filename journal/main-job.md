@@ -38,7 +38,7 @@ Each is one run.
 
 ## The block engine
 
-The goal was 0.6 of 0.2.0, or about 350 s. [The alternating runs](../docs/performance.md#results) used 7c7ed797. Medians of their phases, in ms per
+The goal was 0.6 of 0.2.0, or about 350 s. [The alternating runs](#figures-of-7c7ed797) used 7c7ed797. Medians of their phases, in ms per
 tick of the worker that reports last:
 
 | | Compute | Exchange | Encode | Barrier | Executor time of all shards |
@@ -65,3 +65,39 @@ The last run's gap of 27 s first looked like a regression of the failover. It wa
 to its own poll, and one polled after the failover, so two of four voters were down for 20 s. The driver now selects its target 50 ticks earlier.
 
 With 8 workers per machine, 590cb471 took 97.8 and 90.2 s for 3,000 ticks with pauses, against 78.7 and 83.5 s with one (goal: 1.1 times).
+
+## Figures of 7c7ed797
+
+On the standard cluster, with `verify = "sampled"`.
+
+Three runs of each version, alternately and with pauses. Their digests are equal. The later checks, up to commit 2eab0375, added no measurable time to that run, or to 1,000 ticks of the
+example jar, which is idle after tick 48: 22.4 against 23.1 s and 13.1 against 13.0 s, as medians of three alternations with 13f59b9b.
+
+| | Commit 7c7ed797 | 0.2.0 | Ratio |
+|---|---|---|--:|
+| `endemic`, 2,101 ticks: wall time, s | 65.6, 69.0, 71.2 | 80.0, 74.5, 78.7 | 0.88 |
+| ms per tick | 22.8, 24.7, 25.7 | 30.8, 29.0, 29.7 | 0.83 |
+| Seconds to the first commit | 8.9, 8.1, 7.8 | 7.1, 5.9, 8.4 | |
+| Median commit gap at a pause, s | 0.28, 0.22, 0.30 | 0.30, 0.27, 0.36 | |
+| Longest gap at a pause, s | 0.51, 0.42, 0.96 | 0.79, 0.43, 0.92 | |
+| `realistic` on the weighted graph, 700 ticks: ms per tick | 81, 87, 76 | 97, 94, 98 | 0.84 |
+| Its longest commit gap, s | 0.88, 0.98, 0.85 | 1.85, 1.97, 2.11 | |
+
+The **main job** is 20,000 ticks of `endemic` with those pauses, three killed workers, a killed coordinator and a partition. In the
+measured run a second coordinator was killed with the first, so the commit log had no quorum until they restarted. Each figure below is one run
+of 7c7ed797, or of 590cb471 for 400 million people. That run was not compared with the reference engine.
+
+| | |
+|---|--:|
+| Main job, including 27 s without a quorum | 491 s |
+| Its time per tick; signals per second | 23.7 ms; 4.0 billion |
+| Its commit gap at a pause: median; longest with a quorum | 0.25 s; 1.68 s |
+| Its ticks compared with the reference engine, all with equal digests | 0 to 13,989, and 20,000 |
+| `examples/covid.toml` without faults, per tick: all; at the prevalence of `realistic` | 114 ms; 183 ms |
+| [400 million people](lab-run.md) on 60 machines of 4 cores, 20,000 ticks with such faults | 970 s |
+| Its commit gap at a pause: median; longest | 1.59 s; 3.96 s |
+
+The checks and standbys that were added after commit 6347b605 cost 17% of the time and 32% of the CPU time on one machine with 32 cores,
+which this run does not saturate. There, `tickgraph run` of `examples/endemic.toml` for 3,000 ticks takes a median of 19.0 s (19.0 to 19.5) with
+commit 8b0b5f21, and 16.3 s (15.9 to 17.1) with 6347b605. Each ran four times, alternately, on a new local cluster with default settings and a
+`regional` graph of 2 million people in 32 shards. The CPU time includes the cluster's start. Their `ticks.csv` are equal.

@@ -33,6 +33,8 @@ The last few shards go to whoever is idle: with two triples, 16 real workers end
 Repairs and migrations add sets too, so a surplus replica is
 removed from the member that joined last. How many sets a long real run ends with was not measured.
 
+Groups of four were later [tried on real machines](primary-machines.md), and lost again.
+
 ## Racks
 
 A shard that has members in fewer racks than the pool offers, up to three, gets a further member, and the removal of

@@ -95,7 +95,7 @@ of CPU time on 8 busy cores are the 4 s that it adds. The goal needs about 20 s.
 digits 25% of the Java samples, Snappy 14%, decoding 11%, `rt` 9%, SHA-256 5%. On 4 shared cores, G1 took 31.3 and 29.8 s
 of CPU time, the parallel collector 33.9 and 28.2 s, and G1 with huge pages 29.4 and 29.5 s, so the options are unchanged.
 
-At first a tick's rows had to fit in the heap, whereas the database could spill them. [They now spill too](bug-results-need-heap-for-a-tick.md).
+At first a tick's rows had to fit in the heap, whereas the database could spill them. [They now spill too](bugs/results-need-heap-for-a-tick.md).
 
 **Wrong guesses.** The library's fallback from a dictionary was expected to be free, but filling dictionaries with ids
 took 8% of the time. Columns with many distinct numbers now skip it, which also made the transitions 5% smaller. The

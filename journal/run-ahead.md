@@ -1,7 +1,7 @@
 # Run-ahead
 
 Built, measured and removed: on real machines it made ticks 5 to 9% **slower**, although a replay predicted a gain of 8 to 16%.
-Commit 999d711 has the code and its tests. No other exchange pattern gained 3%.
+Commit 999d711 has the code and its tests. A [second attempt](#second-attempt-with-the-event-kernel) gained nothing either. No other exchange pattern gained 3%.
 
 With run-ahead, a worker sends the frames of tick T+1 after that tick's timer updates, before its inbox is complete, so two
 ticks share one stall and one round trip. For the worker that reports last, the release and the report take 7 to 9 ms of a tick of
@@ -93,6 +93,29 @@ background threads that `SlackScheduler` returns to their normal priority.
 
 A planner that leaves every worker some idle time, and counts a shard's frames and logs, might turn the loss into a gain. That was not tried. Machines with more cores
 or a slower network were not measured; a local cluster with 400,000 people took 4.8 ms per tick instead of 6.3, while still warming up.
+
+## Second attempt, with the event kernel
+
+With the event method, a trace of the main job had the release and the report in transit for 53% of a worker's tick, and 10% in its executors.
+Commit a64604da has the port, and the next commit reverts it. After its early changes, the kernel draws the segments that start in the
+tick, and encodes that tick's bucket of attempts without removing it. This needs uniform hazards, tabulated changes, no tracing, no
+threshold, and no infection into a contagious state. It ran ahead only with 8 or more workers with primaries.
+
+260 simulation seeds with random faults passed, 200 of them with the vector loops that pack the state. On processes, 31,000 ticks with about 45 pauses and
+kills equalled the reference engine.
+
+32 machines of 2 cores with 3 to 5% stolen time; 2,101 ticks with six pauses, alternated, with equal final digests:
+
+| | Barrier | Run-ahead |
+|---|---|---|
+| Wall time, s | 81.0, 77.8 | 81.9, 75.7 |
+| Mean ms per tick from tick 500 | 29.7, 26.7 | 28.5, 26.4 |
+| Ticks whose last worker was also last in the tick before, from tick 480 | 19 to 34% | 46 to 73% |
+| Median compute time of the last worker, ms | 4.5 to 10 | 19 to 23 |
+
+The gain of 1 to 4% per tick is within the noise. As before, the round trip is hidden and one worker's CPU becomes the limit: it takes 21 ms for about 20 core-ms
+on two threads. The primaries were still on 25 to 30 machines, beside replays and the JIT compiler, which took 18% and 14% of both cores. So the time in transit
+was mostly time in which a machine was busy. It may be worth repeating once the primaries have machines of their own and warm JVMs.
 
 ## Other exchange patterns
 

@@ -52,4 +52,4 @@ A run with any spill file was also charged the whole send queues, which all runs
 ## Limits
 
 One shard's inbox or outbox is a single array, so the rule of a twelfth remains for it. A worker refuses one above an eighth of
-its heap before a follower can receive it. Output rows [were added later](bug-unsealed-rows-deadlock-runs.md).
+its heap before a follower can receive it. Output rows [were added later](bugs/unsealed-rows-deadlock-runs.md).

@@ -31,6 +31,39 @@ tried: it builds its own copy of the graph for each run.
 A fork recomputes its parent's ticks instead of restoring a snapshot. That needs no stored state, and costs little when
 the fork is early in an outbreak. A late fork with many scenarios would gain from a shared snapshot.
 
+## The second execution
+
+Release 0.3.0 executed a built-in model once, so [a miscalculation was published](bugs/local-sweep-publishes-miscalculation.md).
+The requirement was a second execution by default, with which a sweep that fitted into memory still fits.
+
+The first plan was the child JVM that already replays jars and `verify = "all"`. It has a heap of its own, maps the user's graph
+beside the command's private copy, forgoes the merged shards, and cross-checks. A built-in model is deterministic and needs none of
+that. The chosen replay calls the same `LocalExecution` and compares the same `ResultHashes`, but in the command's JVM, after the
+first execution has released its executors and completed its tables. It configures the model again, so the two executions share only the
+graph, whose checksum is tested afterwards. Two executions in lockstep would find a difference earlier, but need twice the memory, and
+were not built.
+
+`endemic` on `regional` graphs, three alternating runs on three cores of a machine with a load average of 43 to 56. The times include
+the start, and loading or merging the graph. Memory is the peak resident size of all processes, sampled every 50 ms. `sweep.csv` was
+identical throughout.
+
+| Sweep | Variant | Seconds | MiB |
+|---|---|---|---|
+| 12 replicates, 100,000 people in 256 shards, 200 ticks | 0.3.0, one execution | 5.7, 6.4, 7.2 | 291, 293, 292 |
+| | **The same JVM** | 8.2, 6.9, 6.8 | 321, 295, 305 |
+| | `"sampled"`, after the change | 6.1, 6.3, 6.7 | 284, 296, 289 |
+| | The child JVM: 0.3.0 with `"all"` | 28.9, 29.9, 29.4 | 1,790, 1,735, 1,806 |
+| 1 replicate, 2 million people in 12 shards, 60 ticks | 0.3.0, one execution | 5.9, 5.9, 6.0 | 518, 515, 509 |
+| | **The same JVM** | 8.2, 7.4, 7.8 | 625, 581, 605 |
+| | `"sampled"`, after the change | 6.3, 6.4, 6.7 | 514, 519, 515 |
+| | The child JVM | 14.8, 15.0, 15.4 | 1,535, 1,350, 1,649 |
+
+Fixed costs dominate these short sweeps; a long one approaches a factor of two. Most of the additional memory is garbage in a heap that
+may grow: with `-Xmx48m`, the second sweep peaked at 466, 465 and 463 MiB before, and at 475, 482 and 484 MiB after.
+
+Both executions use one machine's cores and compiled code, so an error that recurs in both remains. The sorting and encoding of the
+agreed rows happen once, as for a cluster's run.
+
 ## Through a cluster
 
 4 coordinators, 3 workers and the client on the same 16 cores and one disk. The start of the cluster is not included.

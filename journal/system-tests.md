@@ -37,14 +37,14 @@ Tests are in `system-tests` unless the row names another module.
 |---|---|---|
 | SPARK-23207 | A retried task got its input in a different order | `WorkerFailureTest.survivesLossOfSenderAndReceiver`, with uncombined signals and a hub; `UserModelTest.failsOnlyRunWhoseModelReadsClock` shows that replays are compared |
 | SPARK-24552 | A superseded attempt was still able to commit | `WorkerFailureTest.ignoresStaleExecutorsOfResumedWorker`, `CoordinatorFailureTest.ignoresResumedRunCoordinator` |
-| SPARK-39195 | Output was written twice after a crash | `ArchiveTest.writesEachOutputRowOnceUnderFaults` |
-| SPARK-22184 | A checkpoint was deleted while still in use | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery`; `ArchiveTest.forkUnderFaultsMatchesRunWithSameChangeFromTickZero` deletes a fork's parent |
+| SPARK-39195 | Output was written twice after a crash | `ArtifactTest.writesEachOutputRowOnceUnderFaults` |
+| SPARK-22184 | A checkpoint was deleted while still in use | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery`; `ArtifactTest.forkUnderFaultsMatchesRunWithSameChangeFromTickZero` deletes a fork's parent |
 | FLINK-22502 | Recovery silently used an older checkpoint | `DamagedFileTest.refusesAndRepairsDamagedReplicas`: the run pauses at the committed tick |
 | FLINK-20441 | An option selected a wrong recovery point | Does not apply: there is no such option. `WorkerFailureTest.workerWithOldDiskCatchesUpBeforeItServes` shows that a disk does not select it either |
 | FLINK-26079 | Restored state was lost at the next failure | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery` |
 | Giraph 54a1a8de | The order of a directory listing selected the checkpoint | Does not apply: a replica has one checkpoint file per shard, and log records are ordered by their hash chain |
 | GIRAPH-1077 | Jobs hung after a connection broke | `NetworkFaultTest` |
-| GIRAPH-296 | Global values were not saved | `ArchiveTest.writesEachOutputRowOnceUnderFaults` kills every process in a scenario with a threshold trigger |
+| GIRAPH-296 | Global values were not saved | `ArtifactTest.writesEachOutputRowOnceUnderFaults` kills every process in a scenario with a threshold trigger |
 | GIRAPH-297 | Parts of a checkpoint were of different ticks | `DamagedFileTest`, `OUTDATED checkpoint-` |
 | KAFKA-3968 | A directory was not synced | `simulation`, which drops unsynced directory entries; `simulation/plant-bugs` plants this bug |
 | KAFKA-16541 | A file was not synced | `simulation`, which drops and tears unsynced writes; `simulation/plant-bugs` plants this bug |
