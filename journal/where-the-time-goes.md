@@ -12,6 +12,8 @@ After 0.3.0, three more:
    a development machine, and the coordinator's share grows with shards and workers. So it takes the standard cluster, for a few minutes.
 2. With the event kernel and few primary machines, what bounds a tick and a pause? That needs the standard cluster, for its choice of quiet hosts.
 3. What is the ratio to 0.3.0 on the standard cluster, under the standard faults?
+4. Why does the product's barrier take twice the C program's? Do replays in idle time delay the network, and do reserves or 16 primary machines shorten a tick under pauses? The delays
+   are the maximum over 28 virtual machines, which one host cannot show. One run on the standard cluster switches these options in turn.
 
 ## After 0.3.0, with the event method
 
@@ -182,9 +184,3 @@ Each tick's tail is assigned to the part of the last worker's time that most exc
    The main cause turned out to be [checkpoints that waited for that check](graph-copy-check.md).
 2. **The machines are busy next:** the primaries' executors take 778 ms per tick, 15.6 ns per person on these processors. That is the kernel's part.
 3. Transit and batches take 7 ms, which is the probe's floor. Only fewer machines can shorten that.
-
-## With the first kernel
-
-Second question for real machines, on the same cluster so that the tables compare: do the changes to the graph check and to the standbys' priority
-remove the tail, which no single host shows, and what does the kernel gain on processors without AVX-512? One run uses `event`, and one
-`per_tick` with the seed above, whose final digest must be that of 0.3.0.
