@@ -3,26 +3,17 @@ package io.tickgraph.cli.sweep;
 import com.sun.management.OperatingSystemMXBean;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
-import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.results.OutputTables;
-import io.tickgraph.engine.results.ResultDirectory;
-import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.member.LocalExecution;
+import io.tickgraph.engine.member.MemberWriter;
 import io.tickgraph.engine.results.RunDetails;
-import io.tickgraph.engine.results.TicksWriter;
-import io.tickgraph.engine.results.WrittenFile;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.RunLabels;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,49 +86,16 @@ final class LocalBackend implements RunBackend, AutoCloseable {
 
     private void attemptRun(RunTask task) throws IOException {
         LocalExecution execution = host.loadExecution(task.listLineage(), task.getForkTick());
-        var hashes = new ResultHashes(execution);
         var details = RunDetails.describeLocalRun(
                 labels.name(),
                 labels.owner(),
                 task.source().name(),
                 task.source().overrides());
-        try (var results = ResultDirectory.open(
-                        task.directory(), task.createProvenance(graph.getManifest()), details, Set.of());
-                var ticks = new TicksWriter(task.directory(), execution.model())) {
-            Map<String, WrittenFile> tableFiles =
-                    stageResults(task.scenario(), execution, results.getStagingDirectory(), ticks, hashes);
-            verifier.verifyRun(task, execution, hashes.toArray());
-            graph.checkUnchanged();
-            results.commitResults(ticks, tableFiles);
-        } catch (ModelException exception) {
-            throw new IOException(
-                    graph.getIdDictionary().translateMessage(String.valueOf(exception.getMessage())), exception);
-        }
-    }
-
-    /** The first execution. It completes the tables, so that their buffers take no memory from the second. */
-    private Map<String, WrittenFile> stageResults(
-            Scenario scenario, LocalExecution execution, Path stagingDirectory, TicksWriter ticks, ResultHashes hashes)
-            throws IOException {
-        var modelsByFirstTick = new TreeMap<>(Map.of(0, execution.initialModel()));
-        modelsByFirstTick.put(execution.forkTick() + 1, execution.model());
-        boolean needsHashes = LocalVerifier.needsHashes(scenario);
-        try (var tables = new OutputTables(
-                stagingDirectory,
-                modelsByFirstTick,
-                ResultSelection.selectAll(scenario.getOutputFormats()),
-                graph.getIdDictionary(),
-                graph.getManifest().vertexCount())) {
-            execution.executeTicks(LocalRun.ShardOrder.ASCENDING, totals -> {
-                ModelDefinition tickModel = execution.getModelAt(totals.tick());
-                ticks.writeTick(totals.tick(), totals.digest(), tickModel, totals.counters());
-                tables.appendEncodedTick(totals.tick(), tickModel, totals.outputs());
-                if (needsHashes) {
-                    hashes.addTick(totals);
-                }
-            });
-            return tables.commitFiles(scenario.getFinalTick());
-        }
+        new MemberWriter(execution, task.createProvenance(graph.getManifest()), details)
+                .writeResults(
+                        task.directory(),
+                        LocalVerifier.needsHashes(task.scenario()),
+                        hashes -> verifier.verifyRun(task, execution, hashes));
     }
 
     @Override

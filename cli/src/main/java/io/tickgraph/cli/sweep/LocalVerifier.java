@@ -2,6 +2,8 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.member.LocalExecution;
+import io.tickgraph.engine.member.ResultHashes;
 import io.tickgraph.engine.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;

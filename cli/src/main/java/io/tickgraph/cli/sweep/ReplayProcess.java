@@ -3,6 +3,8 @@ package io.tickgraph.cli.sweep;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.member.LocalExecution;
+import io.tickgraph.engine.member.ResultHashes;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;

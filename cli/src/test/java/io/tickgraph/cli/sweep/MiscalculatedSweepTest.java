@@ -11,6 +11,7 @@ import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.TickResult;
+import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;

@@ -1,4 +1,4 @@
-package io.tickgraph.cli.sweep;
+package io.tickgraph.engine.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;

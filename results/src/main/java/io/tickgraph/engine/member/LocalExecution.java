@@ -1,4 +1,4 @@
-package io.tickgraph.cli.sweep;
+package io.tickgraph.engine.member;
 
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.ShardProgram;
@@ -18,16 +18,17 @@ import org.apache.commons.io.function.IOConsumer;
  *
  * @param initialModel executes the ticks up to {@code forkTick}, which is -1 unless the run is a fork
  */
-record LocalExecution(Host host, ModelDefinition initialModel, ModelDefinition model, int forkTick, int finalTick) {
+public record LocalExecution(
+        Host host, ModelDefinition initialModel, ModelDefinition model, int forkTick, int finalTick) {
     @FunctionalInterface
-    interface ProgramFactory {
+    public interface ProgramFactory {
         ShardProgram createProgram(ModelDefinition model, GraphManifest graph);
     }
 
     /** What the executions of one process share. */
-    record Host(ProgramFactory programs, Graph graph, int threadsPerRun) {
+    public record Host(ProgramFactory programs, Graph graph, int threadsPerRun) {
         /** Configures new models. {@code lineage} holds a fork's parent, if any, and then the run itself. */
-        LocalExecution loadExecution(List<Scenario> lineage, int forkTick) {
+        public LocalExecution loadExecution(List<Scenario> lineage, int forkTick) {
             List<ModelDefinition> models = lineage.stream()
                     .map(scenario -> ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar()))
                     .toList();
@@ -44,7 +45,7 @@ record LocalExecution(Host host, ModelDefinition initialModel, ModelDefinition m
         return tick <= forkTick ? initialModel : model;
     }
 
-    void executeTicks(LocalRun.ShardOrder order, IOConsumer<TickTotals> listener) throws IOException {
+    public void executeTicks(LocalRun.ShardOrder order, IOConsumer<TickTotals> listener) throws IOException {
         try (var run =
                 new LocalRun(createProgram(initialModel), host.graph().listShardFiles(), host.threadsPerRun(), order)) {
             for (int tick = 0; tick <= finalTick; tick++) {
@@ -61,7 +62,7 @@ record LocalExecution(Host host, ModelDefinition initialModel, ModelDefinition m
     }
 
     /** Executes the ticks, and returns only their {@link ResultHashes}. */
-    long[] replayTicks(LocalRun.ShardOrder order) throws IOException {
+    public long[] replayTicks(LocalRun.ShardOrder order) throws IOException {
         var hashes = new ResultHashes(this);
         executeTicks(order, hashes::addTick);
         return hashes.toArray();

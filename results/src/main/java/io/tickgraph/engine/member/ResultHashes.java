@@ -1,4 +1,4 @@
-package io.tickgraph.cli.sweep;
+package io.tickgraph.engine.member;
 
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
@@ -11,17 +11,17 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /** One hash per tick of an execution, over its digest, counters and output. It does not depend on the sharding. */
-final class ResultHashes implements OutputSink {
+public final class ResultHashes implements OutputSink {
     private final LocalExecution execution;
     private final LongStream.Builder hashes = LongStream.builder();
     private final Set<Long> registeredGroupHashes = new HashSet<>();
     private long outputHash;
 
-    ResultHashes(LocalExecution execution) {
+    public ResultHashes(LocalExecution execution) {
         this.execution = execution;
     }
 
-    void addTick(TickTotals totals) {
+    public void addTick(TickTotals totals) {
         outputHash = 0;
         for (byte[] output : totals.outputs()) {
             OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, this);
@@ -31,7 +31,7 @@ final class ResultHashes implements OutputSink {
     }
 
     /** May be called once. */
-    long[] toArray() {
+    public long[] toArray() {
         return hashes.build().toArray();
     }
 
