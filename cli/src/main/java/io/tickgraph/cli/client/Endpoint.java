@@ -163,7 +163,7 @@ record Endpoint(HttpClient httpClient, String baseUrl, String token, Duration pr
         }
         String message = readErrorMessage(response);
         switch (status) {
-            case 400, 409, 413 -> throw new InvalidInputException(message);
+            case 400, 403, 409, 413 -> throw new InvalidInputException(message);
             case 401 -> throw new InvalidInputException(baseUrl + ": " + message);
             case 404 -> throw new NotFoundException(message);
             case 424 -> throw new MissingBlobException(message);

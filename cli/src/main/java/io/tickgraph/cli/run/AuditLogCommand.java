@@ -10,7 +10,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** {@code tickgraph audit-log}. */
-@Command(name = "audit-log", description = "Show who paused, resumed, reprioritized, cancelled or deleted runs.")
+@Command(
+        name = "audit-log",
+        description = "Show who paused, resumed, reprioritized, cancelled or deleted runs, or changed tokens.")
 public final class AuditLogCommand extends ClientCommand {
     @Option(names = "--json", description = "Print JSON with the keys of the HTTP API.")
     private boolean printsJson;
@@ -21,9 +23,15 @@ public final class AuditLogCommand extends ClientCommand {
         if (printsJson) {
             printJson(entries);
         } else {
-            var table = new TextTable("TIME", "USER", "ACTION", "RUN", "NAME", "OWNER");
+            var table = new TextTable("TIME", "USER", "ACTION", "RUN", "NAME", "OWNER", "TOKEN ID");
             entries.forEach(entry -> table.addRow(
-                    entry.time(), entry.user(), entry.action(), entry.runId(), entry.name(), entry.owner()));
+                    entry.time(),
+                    entry.user(),
+                    entry.action(),
+                    entry.runId(),
+                    entry.name(),
+                    entry.owner(),
+                    entry.tokenId()));
             System.out.println(table);
         }
         return ExitCode.OK;

@@ -2,6 +2,7 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -23,6 +24,10 @@ abstract class ClientCommand implements Callable<Integer> {
             prepareClient(client);
             return executeCommand(client);
         }
+    }
+
+    final ClusterFile readClusterFile() {
+        return cluster.readClusterFile();
     }
 
     static void printJson(Object value) throws IOException {

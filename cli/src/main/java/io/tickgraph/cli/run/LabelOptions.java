@@ -13,7 +13,8 @@ public final class LabelOptions {
     @Option(
             names = "--owner",
             paramLabel = "USER",
-            description = "Owners share a cluster fairly. Default: the login name.")
+            description =
+                    "Owners share a cluster fairly. Default: the login name. A user's token always names its user.")
     private String owner = ClusterClient.LOGIN_NAME;
 
     @Option(

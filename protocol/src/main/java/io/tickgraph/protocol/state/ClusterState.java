@@ -37,7 +37,8 @@ public record ClusterState(
         List<AuditEntry> auditLog,
         List<WorkerRecord> workers,
         List<PartialCommand> partialCommands,
-        Map<Integer, Integer> missingSecondsByBlob) {
+        Map<Integer, Integer> missingSecondsByBlob,
+        AccessRecords access) {
     public static final ClusterState INITIAL = new ClusterState(
             0,
             0,
@@ -51,7 +52,8 @@ public record ClusterState(
             List.of(),
             List.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            AccessRecords.EMPTY);
 
     /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -264,6 +266,10 @@ public record ClusterState(
         return copyWith(copy -> copy.missingSecondsByBlob = value);
     }
 
+    ClusterState withAccess(AccessRecords value) {
+        return copyWith(copy -> copy.access = value);
+    }
+
     /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
     ClusterState advanceFences(List<FenceKey> keys) {
         if (isVersionOne()) {
@@ -310,7 +316,8 @@ public record ClusterState(
                 copy.auditLog,
                 copy.workers,
                 copy.partialCommands,
-                copy.missingSecondsByBlob);
+                copy.missingSecondsByBlob,
+                copy.access);
     }
 
     /** A mutable copy of the components. */
@@ -328,6 +335,7 @@ public record ClusterState(
         List<WorkerRecord> workers;
         List<PartialCommand> partialCommands;
         Map<Integer, Integer> missingSecondsByBlob;
+        AccessRecords access;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -343,6 +351,7 @@ public record ClusterState(
             workers = state.workers;
             partialCommands = state.partialCommands;
             missingSecondsByBlob = state.missingSecondsByBlob;
+            access = state.access;
         }
     }
 }

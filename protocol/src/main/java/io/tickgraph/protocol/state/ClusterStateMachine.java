@@ -46,7 +46,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.FromVersion stored -> applyCommand(state, stored.command());
             case Command.Fenced fenced ->
                 state.isFenced(fenced.readSequence(), fenced.keys()) ? state : applyCommand(state, fenced.command());
-            case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
+            case Command.RegisterGraph(GraphRecord graph, String owner) -> registerGraph(state, graph, owner);
             case Command.DeleteGraph(String graphId) ->
                 deleteGraph(state, graphId).advanceFences(List.of(FenceKey.forGraph(graphId), FenceKey.GRAPH_FILES));
             case Command.SubmitRun submit -> submitRun(state, submit);
@@ -79,6 +79,14 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.SetMissingBlobs missing -> state.withMissingBlobs(missing.missingSecondsByBlob());
             case Command.RestoreRuns restore -> Offloading.restoreRuns(state, restore);
             case Command.Batch(List<Command> commands) -> applyCommands(state, commands);
+            case Command.PutToken(UserToken token, AuditEntry entry) ->
+                state.withAccess(state.access().putToken(token))
+                        .addAuditEntry(entry)
+                        .advanceFences(List.of(FenceKey.forToken(token.id())));
+            case Command.RevokeToken(String tokenId, AuditEntry entry) ->
+                state.withAccess(state.access().removeToken(tokenId))
+                        .addAuditEntry(entry)
+                        .advanceFences(List.of(FenceKey.forToken(tokenId)));
             case Command.SetDrained drain ->
                 setDrained(state, drain).advanceFences(List.of(FenceKey.forWorker(drain.workerName())));
             case Command.RegisterWorkers(List<WorkerRecord> workers) -> WorkerRegistry.registerWorkers(state, workers);
@@ -135,12 +143,13 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         return state.findRun(runId).map(change).map(state::putRun).orElse(state);
     }
 
-    private static ClusterState registerGraph(ClusterState state, GraphRecord graph) {
+    private static ClusterState registerGraph(ClusterState state, GraphRecord graph, String owner) {
         if (state.findGraph(graph.id()).isPresent()) {
             return state;
         }
         ClusterState registered = state.withGraphs(
-                Stream.concat(state.graphs().stream(), Stream.of(graph)).toList());
+                        Stream.concat(state.graphs().stream(), Stream.of(graph)).toList())
+                .withAccess(state.access().withGraphOwner(graph.id(), owner));
         return state.isBeforeVersionFour()
                 ? registered
                 : registered.advanceFences(List.of(FenceKey.forGraph(graph.id())));
@@ -152,8 +161,9 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             return state;
         }
         return state.withGraphs(state.graphs().stream()
-                .filter(graph -> !graph.id().equals(graphId))
-                .toList());
+                        .filter(graph -> !graph.id().equals(graphId))
+                        .toList())
+                .withAccess(state.access().withGraphOwner(graphId, ""));
     }
 
     /** Fences the run's request id, and the blobs that have lost their last reference. */

@@ -15,9 +15,13 @@ import java.util.function.Predicate;
  * from the resulting state.
  */
 public sealed interface Command {
-    /** Registers a graph whose blobs are already replicated. */
+    /** Registers a graph whose blobs are already replicated. {@code owner} may be empty. */
     @StoredTag(0xe079ed3a)
-    record RegisterGraph(GraphRecord graph) implements Command {}
+    record RegisterGraph(GraphRecord graph, String owner) implements Command {
+        public RegisterGraph(GraphRecord graph) {
+            this(graph, "");
+        }
+    }
 
     /**
      * Applies {@code command} unless one of {@code keys} was fenced after {@code readSequence}. A deletion may have
@@ -180,6 +184,14 @@ public sealed interface Command {
     /** Applies {@code commands} in order, with no other command between them. */
     @StoredTag(7)
     record Batch(List<Command> commands) implements Command {}
+
+    /** Adds a token, or replaces the one with its id, and appends {@code entry} to the audit log. */
+    @StoredTag(0x3c8e51a7)
+    record PutToken(UserToken token, AuditEntry entry) implements Command {}
+
+    /** Removes a token, and appends {@code entry} to the audit log. */
+    @StoredTag(0x66b2d94f)
+    record RevokeToken(String tokenId, AuditEntry entry) implements Command {}
 
     /** Moves all work off a worker, or lets it take work again. */
     @StoredTag(0x43561d72)

@@ -27,6 +27,10 @@ public record FenceKey(int hash) {
         return createKey("archive:" + url);
     }
 
+    public static FenceKey forToken(String tokenId) {
+        return createKey("token:" + tokenId);
+    }
+
     public static FenceKey forBlob(BlobRef blob) {
         return createKey("blob:" + blob.sha256());
     }

@@ -2,7 +2,7 @@ package io.tickgraph.protocol.state;
 
 import io.tickgraph.api.InvalidInputException;
 
-/** What a user says about a run. None of it affects the results, and {@code owner} is not authenticated. */
+/** What a user says about a run. None of it affects the results. */
 public record RunLabels(String name, String owner, Priority priority, ScenarioSource source) {
     public static final RunLabels NONE = new RunLabels("", "", Priority.NORMAL);
     private static final int MAX_TEXT_LENGTH = 200;

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Copies the files of an archive to the workers, which check every hash. One thread executes it, and any reads its progress. */
@@ -38,12 +39,16 @@ public final class Restoration {
         return totalBytes;
     }
 
-    /** Continues with a later generation if the archived run is still writing, and has deleted a file. */
-    public Result copyArchive(ArchiveUrl url) throws IOException {
+    /**
+     * Continues with a later generation if the archived run is still writing, and has deleted a file.
+     *
+     * @param checkInputs throws to refuse the archive before any file is copied
+     */
+    public Result copyArchive(ArchiveUrl url, Consumer<ArchivedRun.Inputs> checkInputs) throws IOException {
         while (true) {
             Archive archive = Archive.openLatest(url);
             try {
-                return new Result(archive, copyFiles(archive));
+                return new Result(archive, copyFiles(archive, checkInputs));
             } catch (InvalidInputException refusal) {
                 if (archive.isLatest()) {
                     throw refusal;
@@ -52,9 +57,10 @@ public final class Restoration {
         }
     }
 
-    private ArchivedRun.Inputs copyFiles(Archive archive) throws IOException {
+    private ArchivedRun.Inputs copyFiles(Archive archive, Consumer<ArchivedRun.Inputs> checkInputs) throws IOException {
         ArchivedRun run = archive.run();
         ArchivedRun.Inputs inputs = archive.readInputs();
+        checkInputs.accept(inputs);
         // The files that a later generation replaces come first.
         List<List<BlobRef>> groups = new ArrayList<>();
         groups.add(Stream.concat(

@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.tickgraph.protocol.state.ClusterState;
@@ -8,6 +7,9 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.archive.Destinations;
 import io.tickgraph.server.archive.store.ArchiveUrl;
@@ -27,18 +29,25 @@ final class ArchiveRoutes {
         this.runs = runs;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post(Requests.RUN_PATH + "/archives", this::requestUpdate);
-        routes.delete(Requests.RUN_PATH + "/archives", this::detachArchive);
+    void registerRoutes(ApiRoutes routes) {
+        routes.post(Requests.RUN_PATH + "/archives", Access.RUN_OWNER, this::requestUpdate);
+        routes.delete(Requests.RUN_PATH + "/archives", Access.RUN_OWNER, this::detachArchive);
     }
 
     static ArchiveUrl parseUrl(@Nullable String url) {
         return new ArchiveUrl(Requests.requireKey("url", url));
     }
 
+    /** Like {@link #parseUrl}, for a URL that the cluster is to read or write for {@code caller}. */
+    static ArchiveUrl parseGrantedUrl(Caller caller, @Nullable String text) {
+        ArchiveUrl url = parseUrl(text);
+        caller.checkArchiveUrl(url);
+        return url;
+    }
+
     /** Refuses the archive of a submission, unless the run with {@code requestId} exists or a new run may write it. */
-    void checkForNewRun(String requestId, ArchiveRequest request) {
-        ArchiveUrl url = parseUrl(request.url());
+    void checkForNewRun(Caller caller, String requestId, ArchiveRequest request) {
+        ArchiveUrl url = parseGrantedUrl(caller, request.url());
         ClusterState state = cluster.readState();
         if (runs.findRunByRequest(state, requestId).isEmpty()) {
             checkDestination(state, url, Optional.empty());
@@ -47,16 +56,17 @@ final class ArchiveRoutes {
 
     /** Gives a submitted run its archive, unless an earlier repetition of the submission has. */
     void attachArchive(Context context, RunRecord run, ArchiveRequest request) {
-        if (run.archives().findTarget(parseUrl(request.url()).text()).isEmpty()) {
+        ArchiveUrl url = parseGrantedUrl(Caller.getFrom(context), request.url());
+        if (run.archives().findTarget(url.text()).isEmpty()) {
             int intervalSeconds =
                     Objects.requireNonNullElse(request.intervalSeconds(), ArchiveRequest.DEFAULT_INTERVAL_SECONDS);
-            proposeRequest(context, run.id(), parseUrl(request.url()), OptionalInt.of(intervalSeconds));
+            proposeRequest(context, run.id(), url, OptionalInt.of(intervalSeconds));
         }
     }
 
     private void requestUpdate(Context context) throws IOException {
         ArchiveRequest request = Requests.parseBody(context, ArchiveRequest.class);
-        ArchiveUrl url = parseUrl(request.url());
+        ArchiveUrl url = parseGrantedUrl(Caller.getFrom(context), request.url());
         long runId = Requests.parseRunId(context);
         ClusterState state = cluster.readState();
         checkDestination(state, url, Optional.of(runs.requireRun(state, runId)));

@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.InternalServerErrorResponse;
 import io.tickgraph.protocol.admission.AdmissionPlanner;
@@ -14,6 +13,8 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.SnapshotFiles;
 import io.tickgraph.protocol.state.SnapshotManifest;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.SnapshotStatus;
@@ -34,10 +35,16 @@ final class ArtifactRoutes {
         this.blobs = blobs;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post(Requests.RUN_PATH + "/snapshots/{tick}", context -> context.json(requestSnapshot(context)));
-        routes.post(Requests.RUN_PATH + "/verification/{tick}", context -> context.json(requestVerification(context)));
-        routes.get(Requests.RUN_PATH + "/outputs", context -> context.json(listOutputs(context)));
+    void registerRoutes(ApiRoutes routes) {
+        routes.post(
+                Requests.RUN_PATH + "/snapshots/{tick}",
+                Access.READ,
+                context -> context.json(requestSnapshot(context)));
+        routes.post(
+                Requests.RUN_PATH + "/verification/{tick}",
+                Access.READ,
+                context -> context.json(requestVerification(context)));
+        routes.get(Requests.RUN_PATH + "/outputs", Access.READ, context -> context.json(listOutputs(context)));
     }
 
     private SnapshotStatus requestSnapshot(Context context) {

@@ -1,12 +1,13 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.LengthRequiredResponse;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
 import io.tickgraph.server.api.BlobList;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
@@ -29,10 +30,10 @@ final class BlobRoutes {
         this.blobs = blobs;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post("/api/v1/blobs/missing", this::listMissingBlobs);
-        routes.put("/api/v1/blobs/{sha256}", this::uploadBlob);
-        routes.get("/api/v1/blobs/{sha256}", this::downloadBlob);
+    void registerRoutes(ApiRoutes routes) {
+        routes.post("/api/v1/blobs/missing", Access.READ, this::listMissingBlobs);
+        routes.put("/api/v1/blobs/{sha256}", Access.WRITE, this::uploadBlob);
+        routes.get("/api/v1/blobs/{sha256}", Access.READ, this::downloadBlob);
     }
 
     private void listMissingBlobs(Context context) throws IOException {

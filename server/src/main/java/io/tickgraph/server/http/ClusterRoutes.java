@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -15,6 +14,9 @@ import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.WorkerRecord;
 import io.tickgraph.protocol.state.WorkerRegistry;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.Readiness;
 import io.tickgraph.server.api.RunStatus;
@@ -38,16 +40,20 @@ final class ClusterRoutes {
         this.coordinatorUrls = coordinatorUrls;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.get("/api/v1/cluster", context -> context.json(describeCluster(cluster.readState())));
-        routes.get(DRAIN_PATH, this::describeDrain);
-        routes.post(DRAIN_PATH, context -> setDrained(context, true));
-        routes.delete(DRAIN_PATH, context -> setDrained(context, false));
-        routes.get("/health/live", context -> context.json(Map.of()));
-        routes.get(
-                "/health/ready",
-                context -> context.json(new Readiness(cluster.readState().sequence())));
-        routes.get("/metrics", this::writeMetrics);
+    void registerRoutes(ApiRoutes routes) {
+        routes.get("/api/v1/cluster", Access.READ, context -> context.json(describeCluster(cluster.readState())));
+        routes.get(DRAIN_PATH, Access.READ, this::describeDrain);
+        routes.post(DRAIN_PATH, Access.ADMINISTRATOR, context -> setDrained(context, true));
+        routes.delete(DRAIN_PATH, Access.ADMINISTRATOR, context -> setDrained(context, false));
+        routes.get("/health/live", Access.PUBLIC, context -> context.json(Map.of()));
+        routes.get("/health/ready", Access.OPTIONAL_TOKEN, this::describeReadiness);
+        routes.get("/metrics", Access.MONITOR, this::writeMetrics);
+    }
+
+    /** The sequence would show the cluster's activity to a client without a token. */
+    private void describeReadiness(Context context) {
+        var readiness = new Readiness(cluster.readState().sequence());
+        context.json(Caller.findIn(context).isPresent() ? readiness : Map.of());
     }
 
     private void writeMetrics(Context context) throws IOException {

@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.tickgraph.protocol.state.AuditEntry;
@@ -11,11 +10,13 @@ import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.PriorityRequest;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -33,15 +34,32 @@ final class ControlRoutes {
         this.runs = runs;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post(Requests.RUN_PATH + "/pause", context -> setPaused(context, true));
-        routes.post(Requests.RUN_PATH + "/resume", context -> setPaused(context, false));
+    void registerRoutes(ApiRoutes routes) {
+        routes.post(Requests.RUN_PATH + "/pause", Access.RUN_OWNER, context -> setPaused(context, true));
+        routes.post(Requests.RUN_PATH + "/resume", Access.RUN_OWNER, context -> setPaused(context, false));
         routes.post(
                 Requests.RUN_PATH + "/cancel",
+                Access.RUN_OWNER,
                 context -> changeRun(context, "cancel", Command.CancelRun::new, _ -> false));
-        routes.post(Requests.RUN_PATH + "/priority", this::setPriority);
-        routes.delete(Requests.RUN_PATH, this::deleteRun);
-        routes.get("/api/v1/audit-log", this::listAuditEntries);
+        routes.post(Requests.RUN_PATH + "/priority", Access.RUN_OWNER, this::setPriority);
+        routes.delete(Requests.RUN_PATH, Access.RUN_OWNER, this::deleteRun);
+        routes.get("/api/v1/audit-log", Access.READ, this::listAuditEntries);
+    }
+
+    /** A run's owner never changes and its id is never reused, so the result holds for the rest of the request. */
+    void checkRunOwner(Context context, Caller caller) {
+        long runId = Requests.parseRunId(context);
+        ClusterState state = cluster.readState();
+        // A deletion can be repeated.
+        if (!isDeleted(state, runId)) {
+            caller.checkOwner(
+                    "Run " + runId,
+                    runs.requireRun(state, runId).submission().labels().owner());
+        }
+    }
+
+    private static boolean isDeleted(ClusterState state, long runId) {
+        return runId > 0 && runId < state.nextRunId() && !RunRepository.containsRun(state, runId);
     }
 
     private void setPaused(Context context, boolean isPaused) {
@@ -55,6 +73,7 @@ final class ControlRoutes {
     private void setPriority(Context context) throws IOException {
         Priority priority = Priority.parseName(Requests.requireKey(
                 "priority", Requests.parseBody(context, PriorityRequest.class).priority()));
+        Caller.getFrom(context).checkPriority(priority);
         changeRun(
                 context,
                 "priority " + priority.formatName(),
@@ -75,34 +94,29 @@ final class ControlRoutes {
 
     private void deleteRun(Context context) {
         long runId = Requests.parseRunId(context);
-        proposeAudited(
-                context,
-                "delete",
-                new Command.DeleteRun(runId),
-                state -> runId > 0 && runId < state.nextRunId() && !RunRepository.containsRun(state, runId));
+        proposeAudited(context, "delete", new Command.DeleteRun(runId), state -> isDeleted(state, runId));
         context.status(HttpStatus.NO_CONTENT);
     }
 
     private ClusterState proposeAudited(
             Context context, String action, Command command, Predicate<ClusterState> isApplied) {
         long runId = Requests.parseRunId(context);
-        String user = Objects.requireNonNullElse(context.queryParam("user"), "");
-        RunLabels.checkText("user", user);
         return cluster.proposeReversible(
                 Requests.findClientSequence(context), FenceKey.forRun(runId), isApplied, state -> {
                     boolean deletesLostRun = command instanceof Command.DeleteRun && runs.isInMissingPage(state, runId);
                     RunLabels labels = deletesLostRun
                             ? RunLabels.NONE
                             : runs.requireRun(state, runId).submission().labels();
+                    AuditEntry entry =
+                            Caller.createAuditEntry(context, action, runId, labels.withSource(ScenarioSource.NONE));
                     LOGGER.info(
-                            "user='{}' at {} requests action='{}' for runId={} of owner='{}'",
-                            user,
+                            "user='{}' with tokenId={} at {} requests action='{}' for runId={} of owner='{}'",
+                            entry.user(),
+                            entry.tokenId(),
                             context.ip(),
                             action,
                             runId,
                             labels.owner());
-                    var entry = new AuditEntry(
-                            System.currentTimeMillis(), user, action, runId, labels.withSource(ScenarioSource.NONE));
                     return deletesLostRun
                             ? new Command.DeleteStoredRun(entry)
                             : runs.prependRestoration(state, runId, new Command.Audited(entry, command));
@@ -117,7 +131,8 @@ final class ControlRoutes {
                         entry.action(),
                         entry.runId(),
                         entry.labels().name(),
-                        entry.labels().owner()))
+                        entry.labels().owner(),
+                        entry.tokenId()))
                 .toList());
     }
 }

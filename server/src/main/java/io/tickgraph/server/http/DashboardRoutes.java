@@ -1,9 +1,9 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +21,9 @@ final class DashboardRoutes {
 
     private DashboardRoutes() {}
 
-    static void registerRoutes(RoutesConfig routes) {
-        RESOURCES_BY_PATH.forEach((path, resource) -> routes.get(path, context -> sendResource(context, resource)));
-    }
-
-    /** Returns whether the request is for one of the files, and so needs no token. */
-    static boolean isPublic(Context context) {
-        return HandlerType.GET.equals(context.method()) && RESOURCES_BY_PATH.containsKey(context.path());
+    static void registerRoutes(ApiRoutes routes) {
+        RESOURCES_BY_PATH.forEach(
+                (path, resource) -> routes.get(path, Access.PUBLIC, context -> sendResource(context, resource)));
     }
 
     private static void sendResource(Context context, String resource) {

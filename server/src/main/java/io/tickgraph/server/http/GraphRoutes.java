@@ -2,7 +2,6 @@ package io.tickgraph.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -14,6 +13,9 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunSpecs;
 import java.io.IOException;
@@ -37,12 +39,12 @@ final class GraphRoutes {
         this.blobs = blobs;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.get("/api/v1/graphs", this::listGraphs);
-        routes.post("/api/v1/graphs", this::registerGraph);
-        routes.post("/api/v1/graph-generations", this::requestGeneration);
-        routes.get("/api/v1/graphs/{graph}", this::getManifest);
-        routes.delete("/api/v1/graphs/{graph}", this::deleteGraph);
+    void registerRoutes(ApiRoutes routes) {
+        routes.get("/api/v1/graphs", Access.READ, this::listGraphs);
+        routes.post("/api/v1/graphs", Access.WRITE, this::registerGraph);
+        routes.post("/api/v1/graph-generations", Access.WRITE, this::requestGeneration);
+        routes.get("/api/v1/graphs/{graph}", Access.READ, this::getManifest);
+        routes.delete("/api/v1/graphs/{graph}", Access.WRITE, this::deleteGraph);
     }
 
     static GraphRecord requireGraph(ClusterState state, String graphId) {
@@ -85,7 +87,10 @@ final class GraphRoutes {
                     cluster.checkDiskSpace(state);
                     blobs.replicateBlobs(graph.listBlobs());
                     return new Command.Fenced(
-                            state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));
+                            state.sequence(),
+                            new Command.RegisterGraph(
+                                    graph, Caller.getFrom(context).getUser()),
+                            List.of(FenceKey.GRAPH_FILES));
                 });
         // The files of a graph that was already registered may have been lost, and unreferenced ones may have expired.
         blobs.replicateBlobs(graph.listBlobs());
@@ -114,6 +119,8 @@ final class GraphRoutes {
                 FenceKey.forGraph(graphId),
                 state -> state.findGraph(graphId).isEmpty(),
                 state -> {
+                    Caller.getFrom(context)
+                            .checkOwner("Graph " + graphId, state.access().getGraphOwner(graphId));
                     List<Long> runIds = RunRepository.listRunIds(state, graphId);
                     if (!runIds.isEmpty()) {
                         throw new ConflictResponse("Graph " + graphId + " is used by the runs "

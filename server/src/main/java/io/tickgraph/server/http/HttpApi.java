@@ -8,11 +8,12 @@ import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
-import io.javalin.http.UnauthorizedResponse;
 import io.javalin.json.JavalinJackson;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Authenticator;
 import io.tickgraph.server.api.ApiError;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.archive.ArchiveScheduler;
@@ -35,12 +36,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP server of a coordinator: listener, authentication and error responses. See docs/http-api.md. */
+/** The HTTP server of a coordinator: listener, routes and error responses. See docs/http-api.md. */
 public final class HttpApi implements AutoCloseable {
     static final int MAX_JSON_BODY_BYTES = 64 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
-    private static final String BEARER_PREFIX = "Bearer ";
 
     private final Javalin server;
     private final ArchiveScheduler archiveScheduler;
@@ -74,23 +74,28 @@ public final class HttpApi implements AutoCloseable {
         var scenarios = new ScenarioLoader(blobs);
         var archiveCluster = new ArchiveGateway(cluster, blobs, scenarios);
         var archives = new ArchiveRoutes(cluster, runs);
+        var controls = new ControlRoutes(cluster, runs);
+        var authenticator = new Authenticator(
+                options.credentials(), cluster::readState, () -> cluster.queryService(ClusterService::getLocalState));
         Javalin server = Javalin.start(config -> {
             configureServer(config, options);
-            config.routes.before(context -> authenticateRequest(context, options.credentials()));
+            config.routes.before(HttpApi::addResponseHeaders);
+            var routes = new ApiRoutes(config.routes, authenticator, controls::checkRunOwner);
             BodyBudget.registerBudget(config);
             registerErrorHandlers(config.routes);
-            DashboardRoutes.registerRoutes(config.routes);
-            new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(config.routes);
+            DashboardRoutes.registerRoutes(routes);
+            new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(routes);
             new SubmissionPrecondition(cluster, runs).registerRoutes(config.routes);
-            new BlobRoutes(blobs).registerRoutes(config.routes);
-            new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
-            new SubmissionRoutes(cluster, runs, scenarios, blobs, engine, archives).registerRoutes(config.routes);
-            new RunRoutes(cluster, runs, scenarios, blobs, engine).registerRoutes(config.routes);
-            new ControlRoutes(cluster, runs).registerRoutes(config.routes);
-            new ArtifactRoutes(cluster, runs, blobs).registerRoutes(config.routes);
-            archives.registerRoutes(config.routes);
+            new BlobRoutes(blobs).registerRoutes(routes);
+            new GraphRoutes(cluster, blobs).registerRoutes(routes);
+            new SubmissionRoutes(cluster, runs, scenarios, blobs, engine, archives).registerRoutes(routes);
+            new RunRoutes(cluster, runs, scenarios, blobs, engine).registerRoutes(routes);
+            controls.registerRoutes(routes);
+            new TokenRoutes(cluster, authenticator).registerRoutes(routes);
+            new ArtifactRoutes(cluster, runs, blobs).registerRoutes(routes);
+            archives.registerRoutes(routes);
             new RestoreRoutes(cluster, runs, archives, () -> new Restoration(archiveCluster, transfers))
-                    .registerRoutes(config.routes);
+                    .registerRoutes(routes);
         });
         sendFirstRequest(server.jettyServer().server());
         var archiveScheduler = new ArchiveScheduler(archiveCluster, transfers);
@@ -151,19 +156,9 @@ public final class HttpApi implements AutoCloseable {
         ((ServerConnector) server.getConnectors()[0]).setAccepting(true);
     }
 
-    private static void authenticateRequest(Context context, ClusterCredentials credentials) {
+    private static void addResponseHeaders(Context context) {
         // A cached response could show a committed tick that goes backward.
         context.header(Header.CACHE_CONTROL, "no-store").header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
-        if (DashboardRoutes.isPublic(context)) {
-            return;
-        }
-        String authorization = context.header(Header.AUTHORIZATION);
-        if (authorization == null
-                || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                || !credentials.matchesApiToken(authorization.substring(BEARER_PREFIX.length()))) {
-            context.header(Header.WWW_AUTHENTICATE, "Bearer");
-            throw new UnauthorizedResponse("The bearer token is missing or is not the token of this cluster");
-        }
     }
 
     private static void registerErrorHandlers(RoutesConfig routes) {

@@ -1,9 +1,10 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.InternalServerErrorResponse;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ArchivedRun;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -14,8 +15,12 @@ import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.RestoreRequest;
 import io.tickgraph.server.api.RestoreStatus;
+import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.server.archive.Restoration;
 import io.tickgraph.server.archive.store.ArchiveUrl;
 import java.io.IOException;
@@ -43,7 +48,9 @@ final class RestoreRoutes {
     private final RunRepository runs;
     private final ArchiveRoutes archives;
     private final Supplier<Restoration> createRestoration;
-    private final Map<RestoreRequest, Job> jobsByRequest = new ConcurrentHashMap<>();
+    private final Map<JobKey, Job> jobsByRequest = new ConcurrentHashMap<>();
+
+    private record JobKey(Caller caller, RestoreRequest request) {}
 
     private record Job(Restoration restoration, CompletableFuture<RunRecord> result) {}
 
@@ -58,19 +65,21 @@ final class RestoreRoutes {
         this.createRestoration = createRestoration;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post("/api/v1/restorations", this::restoreRun);
+    void registerRoutes(ApiRoutes routes) {
+        routes.post("/api/v1/restorations", Access.WRITE, this::restoreRun);
     }
 
     private void restoreRun(Context context) throws Exception {
         RestoreRequest request = Requests.parseBody(context, RestoreRequest.class);
         String requestId = Requests.requireKey("request_id", request.requestId());
         SubmissionChecks.checkRequestId(requestId);
-        ArchiveUrl url = ArchiveRoutes.parseUrl(request.url());
+        Caller caller = Caller.getFrom(context);
+        ArchiveUrl url = ArchiveRoutes.parseGrantedUrl(caller, request.url());
         ClusterState state = cluster.readState();
         RunRecord run = runs.findRunByRequest(state, requestId).orElse(null);
         if (run == null) {
-            Job job = jobsByRequest.computeIfAbsent(request, _ -> startJob(request, requestId, state.sequence()));
+            var key = new JobKey(caller, request);
+            Job job = jobsByRequest.computeIfAbsent(key, _ -> startJob(key, requestId, state.sequence()));
             try {
                 run = job.result().get(RESPONSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             } catch (TimeoutException running) {
@@ -78,11 +87,12 @@ final class RestoreRoutes {
                         job.restoration().getCopiedBytes(), job.restoration().getTotalBytes(), null));
                 return;
             } catch (ExecutionException failure) {
-                jobsByRequest.remove(request, job);
+                jobsByRequest.remove(key, job);
                 throw translateFailure(failure);
             }
-            jobsByRequest.remove(request, job);
+            jobsByRequest.remove(key, job);
         }
+        SubmissionChecks.checkRequester(caller, run);
         if (!run.archives().source().map(RunArchives.Source::url).equals(Optional.of(url.text()))) {
             throw new ConflictResponse("request_id '" + requestId + "' belongs to run " + run.id()
                     + ", which was not restored from " + url);
@@ -104,7 +114,7 @@ final class RestoreRoutes {
         };
     }
 
-    private Job startJob(RestoreRequest request, String requestId, long readSequence) {
+    private Job startJob(JobKey key, String requestId, long readSequence) {
         var job = new Job(createRestoration.get(), new CompletableFuture<>());
         Thread.ofPlatform().name("restore").daemon().start(() -> {
             try {
@@ -115,29 +125,43 @@ final class RestoreRoutes {
                         .complete(
                                 existing != null
                                         ? existing
-                                        : executeRestoration(job.restoration(), request, requestId, readSequence));
-                jobsByRequest.remove(request, job);
+                                        : executeRestoration(job.restoration(), key, requestId, readSequence));
+                jobsByRequest.remove(key, job);
             } catch (IOException | RuntimeException | OutOfMemoryError failure) {
                 job.result().completeExceptionally(failure);
                 CompletableFuture.delayedExecutor(FAILURE_RETENTION.toNanos(), TimeUnit.NANOSECONDS)
-                        .execute(() -> jobsByRequest.remove(request, job));
+                        .execute(() -> jobsByRequest.remove(key, job));
             }
         });
         return job;
     }
 
-    private RunRecord executeRestoration(
-            Restoration restoration, RestoreRequest request, String requestId, long readSequence) throws IOException {
+    /** The graph is registered for all users, so an edited archive must not give its id to other content. */
+    private static void checkInputs(Caller caller, ArchivedRun.Inputs inputs) {
+        if (!inputs.spec().listModelJars().isEmpty()) {
+            caller.checkJars();
+        }
+        GraphRecord graph = inputs.graph();
+        GraphRecord expected = RunSpecs.createGraphRecord(GraphManifest.parseJson(graph.manifestJson()));
+        if (!graph.id().equals(expected.id()) || !graph.shards().equals(expected.shards())) {
+            throw new InvalidInputException("The archive's graph " + graph.id() + " does not match its graph.json");
+        }
+    }
+
+    private RunRecord executeRestoration(Restoration restoration, JobKey key, String requestId, long readSequence)
+            throws IOException {
+        RestoreRequest request = key.request();
+        Caller caller = key.caller();
         ArchiveUrl url = ArchiveRoutes.parseUrl(request.url());
-        var labels = new RunLabels(
+        RunLabels labels = caller.authorizeLabels(new RunLabels(
                 Objects.requireNonNullElse(request.name(), ""),
                 Objects.requireNonNullElse(request.owner(), ""),
-                request.priority() == null ? Priority.NORMAL : Priority.parseName(request.priority()));
+                request.priority() == null ? Priority.NORMAL : Priority.parseName(request.priority())));
         if (request.archive() != null
                 && !ArchiveRoutes.parseUrl(request.archive().url()).equals(url)) {
-            archives.checkForNewRun(requestId, request.archive());
+            archives.checkForNewRun(caller, requestId, request.archive());
         }
-        Restoration.Result copied = restoration.copyArchive(url);
+        Restoration.Result copied = restoration.copyArchive(url, inputs -> checkInputs(caller, inputs));
         ArchivedRun archived = copied.archive().run();
         GraphRecord graph = copied.inputs().graph();
         RunSpec spec = copied.inputs().spec();
@@ -158,7 +182,7 @@ final class RestoreRoutes {
                             url.text(),
                             spec,
                             request.readOnly());
-                    return new Command.Batch(List.of(new Command.RegisterGraph(graph), importRun));
+                    return new Command.Batch(List.of(new Command.RegisterGraph(graph, caller.getUser()), importRun));
                 });
         return runs.findRunByRequest(result, requestId).orElseThrow();
     }

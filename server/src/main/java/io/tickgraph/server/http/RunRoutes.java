@@ -2,7 +2,6 @@ package io.tickgraph.server.http;
 
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -14,6 +13,8 @@ import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.RunInputs;
@@ -40,10 +41,10 @@ final class RunRoutes {
         this.engine = engine;
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.get("/api/v1/runs", this::listRuns);
-        routes.get(Requests.RUN_PATH, this::getRun);
-        routes.get(Requests.RUN_PATH + "/inputs", this::getInputs);
+    void registerRoutes(ApiRoutes routes) {
+        routes.get("/api/v1/runs", Access.READ, this::listRuns);
+        routes.get(Requests.RUN_PATH, Access.READ, this::getRun);
+        routes.get(Requests.RUN_PATH + "/inputs", Access.READ, this::getInputs);
         registerView(routes, "/calendar", run -> RunViews.describeCalendar(scenarios.loadScenario(run.getSpec())));
         registerView(
                 routes,
@@ -52,15 +53,15 @@ final class RunRoutes {
                                 scenarios.loadScenario(run.getSpec()).globalPlan())
                         .getCounterNames());
         registerView(routes, "/shards", RunViews::describeShards);
-        routes.get(Requests.RUN_PATH + "/events", this::listEvents);
+        routes.get(Requests.RUN_PATH + "/events", Access.READ, this::listEvents);
         registerView(routes, "/timings", run -> run.activity().timings());
-        routes.get(Requests.RUN_PATH + "/tick-times", this::listTickTimes);
-        routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
-        routes.post(Requests.RUN_PATH + "/shards/{shard}/bit-flip", this::injectBitFlip);
+        routes.get(Requests.RUN_PATH + "/tick-times", Access.READ, this::listTickTimes);
+        routes.get(Requests.RUN_PATH + "/ticks", Access.READ, this::listTicks);
+        routes.post(Requests.RUN_PATH + "/shards/{shard}/bit-flip", Access.ADMINISTRATOR, this::injectBitFlip);
     }
 
-    private void registerView(RoutesConfig routes, String suffix, Function<RunRecord, Object> view) {
-        routes.get(Requests.RUN_PATH + suffix, context -> context.json(view.apply(readRun(context))));
+    private void registerView(ApiRoutes routes, String suffix, Function<RunRecord, Object> view) {
+        routes.get(Requests.RUN_PATH + suffix, Access.READ, context -> context.json(view.apply(readRun(context))));
     }
 
     private RunRecord readRun(Context context) {

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.access.Caller;
 import java.nio.charset.StandardCharsets;
 
 /** What every request that creates a run checks and computes. */
@@ -23,6 +24,12 @@ final class SubmissionChecks {
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
             throw new InvalidInputException("request_id has an unpaired surrogate, expected valid Unicode text");
         }
+    }
+
+    /** Without this check, a repetition of another user's request could give that user's run an archive. */
+    static void checkRequester(Caller caller, RunRecord run) {
+        caller.checkRepeatedRequest(
+                run.submission().requestId(), run.submission().labels().owner());
     }
 
     static void checkCapacity(ClusterGateway cluster, ClusterState state, String owner) {

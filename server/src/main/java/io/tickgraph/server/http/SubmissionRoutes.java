@@ -1,6 +1,5 @@
 package io.tickgraph.server.http;
 
-import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.tickgraph.api.InvalidInputException;
@@ -13,6 +12,9 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.server.access.Access;
+import io.tickgraph.server.access.ApiRoutes;
+import io.tickgraph.server.access.Caller;
 import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.api.RunEstimate;
 import io.tickgraph.server.api.RunRequest;
@@ -58,11 +60,11 @@ final class SubmissionRoutes {
         vertexIdChecker = new VertexIdChecker(blobs);
     }
 
-    void registerRoutes(RoutesConfig routes) {
-        routes.post("/api/v1/runs", this::submitRun);
-        routes.post(Requests.RUN_PATH + "/fork", this::forkRun);
-        routes.post("/api/v1/estimate", this::estimateRun);
-        routes.get(Requests.RUN_PATH + "/result-schema", this::getResultSchema);
+    void registerRoutes(ApiRoutes routes) {
+        routes.post("/api/v1/runs", Access.WRITE, this::submitRun);
+        routes.post(Requests.RUN_PATH + "/fork", Access.WRITE, this::forkRun);
+        routes.post("/api/v1/estimate", Access.WRITE, this::estimateRun);
+        routes.get(Requests.RUN_PATH + "/result-schema", Access.READ, this::getResultSchema);
     }
 
     private void submitRun(Context context) throws IOException {
@@ -78,11 +80,13 @@ final class SubmissionRoutes {
                 request.parseLabels(""),
                 Optional.empty(),
                 state -> createSpec(
+                        Caller.getFrom(context),
                         GraphRoutes.requireGraph(state, graphId),
                         scenario,
                         request.modelJar(),
                         List.of(),
                         !request.vertexIdsChecked()));
+        SubmissionChecks.checkRequester(Caller.getFrom(context), run);
         RepeatedRequests.checkSubmission(run.withSpec(scenarios.loadScenario(run.getSpec())), graphId, scenario);
         finishSubmission(context, request, run);
     }
@@ -96,6 +100,7 @@ final class SubmissionRoutes {
                 .flatMap(requestId -> runs.findRunByRequest(state, requestId))
                 .orElseGet(() -> scenarios.executeTask(
                         runs.requireRun(state, parentRunId), parent -> queueFork(context, request, parent)));
+        SubmissionChecks.checkRequester(Caller.getFrom(context), run);
         Optional<RunRecord> parent = RunRepository.containsRun(state, parentRunId)
                 ? Optional.of(scenarios.loadLineage(runs.requireRun(state, parentRunId)))
                 : Optional.empty();
@@ -135,7 +140,13 @@ final class SubmissionRoutes {
             BlobRef modelJar = Optional.ofNullable(request.modelJar())
                     .or(parentSpec::modelJar)
                     .orElse(null);
-            return createSpec(GraphRoutes.requireGraph(state, graphId), scenario, modelJar, ancestors, true);
+            return createSpec(
+                    Caller.getFrom(context),
+                    GraphRoutes.requireGraph(state, graphId),
+                    scenario,
+                    modelJar,
+                    ancestors,
+                    true);
         });
     }
 
@@ -159,7 +170,8 @@ final class SubmissionRoutes {
         RunRequest request = Requests.parseBody(context, RunRequest.class);
         GraphRecord graph =
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
-        RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
+        RunSpec spec = createSpec(
+                Caller.getFrom(context), graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
         int machineCount = SubmissionChecks.countMachines(cluster, cluster.readState());
         context.json(manifestBudget.executeTask(graph, () -> RunEstimate.create(graph, spec, machineCount)));
     }
@@ -176,15 +188,17 @@ final class SubmissionRoutes {
     private RunRecord queueRun(
             Context context,
             RunRequest request,
-            RunLabels labels,
+            RunLabels requestedLabels,
             Optional<Command.ForkPoint> forkPoint,
             Function<ClusterState, RunSpec> createSpec) {
+        Caller caller = Caller.getFrom(context);
+        RunLabels labels = caller.authorizeLabels(requestedLabels);
         String requestId = Objects.requireNonNullElseGet(
                 request.requestId(), () -> UUID.randomUUID().toString());
         SubmissionChecks.checkRequestId(requestId);
         ArchiveRequest archive = request.archive();
         if (archive != null) {
-            archives.checkForNewRun(requestId, archive);
+            archives.checkForNewRun(caller, requestId, archive);
         }
         // Validation can take seconds, so it is not repeated with the proposal.
         Map<String, RunSpec> specsByRequestId = new HashMap<>();
@@ -231,6 +245,7 @@ final class SubmissionRoutes {
     }
 
     private RunSpec createSpec(
+            Caller caller,
             GraphRecord graph,
             Scenario scenario,
             @Nullable BlobRef modelJar,
@@ -239,7 +254,10 @@ final class SubmissionRoutes {
         Map<String, byte[]> jars = new HashMap<>();
         Stream.concat(Stream.ofNullable(modelJar), ancestors.stream().flatMap(spec -> spec.modelJar().stream()))
                 .distinct()
-                .forEach(jar -> jars.put(jar.sha256(), readModelJar(jar)));
+                .forEach(jar -> {
+                    caller.checkJars();
+                    jars.put(jar.sha256(), readModelJar(jar));
+                });
         var validator = new ModelValidator(
                 graph,
                 scenario.toJson(),

@@ -120,8 +120,12 @@ final class ApiFixture implements AutoCloseable {
         return assertStatus(expectedStatus, method, path, "");
     }
 
-    /** Sends a string or a file as it is, and any other {@code body} as JSON. */
     JsonNode assertStatus(int expectedStatus, String method, String path, Object body) throws Exception {
+        return assertStatus(CREDENTIALS.apiToken(), expectedStatus, method, path, body);
+    }
+
+    /** Sends a string or a file as it is, and any other {@code body} as JSON. */
+    JsonNode assertStatus(String token, int expectedStatus, String method, String path, Object body) throws Exception {
         HttpResponse<String> response = sendRequest(
                 method,
                 path,
@@ -129,7 +133,8 @@ final class ApiFixture implements AutoCloseable {
                     case String text -> BodyPublishers.ofString(text);
                     case Path file -> BodyPublishers.ofFile(file);
                     default -> BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body));
-                });
+                },
+                "Bearer " + token);
         assertEquals(expectedStatus, response.statusCode(), method + " " + path + " returned " + response.body());
         return ApiJson.MAPPER.readTree(response.body());
     }

@@ -68,7 +68,7 @@ class HttpApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/api/v1/cluster", RUNS, "/api/v1/unknown", "/metrics", "/health/live", "/health/ready"})
+    @ValueSource(strings = {"/api/v1/cluster", RUNS, "/api/v1/unknown", "/metrics", "/api/v1/tokens"})
     void refusesRequestWithoutValidToken(String path) throws Exception {
         String token = ApiFixture.CREDENTIALS.apiToken();
         for (String authorization :

@@ -2,6 +2,8 @@ package io.tickgraph.server.archive.store;
 
 import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
@@ -53,6 +55,28 @@ public record ArchiveUrl(String text) {
 
     public static boolean hasScheme(String text) {
         return SCHEME.matcher(text).lookingAt();
+    }
+
+    /** Returns whether this URL is {@code prefix} or below it, also after resolving the symbolic links that exist now. */
+    public boolean isBelow(ArchiveUrl prefix) {
+        if (text.startsWith(S3_SCHEME) || prefix.text.startsWith(S3_SCHEME)) {
+            return (text + "/").startsWith(prefix.text + "/");
+        }
+        Path path = Path.of(text);
+        Path prefixPath = Path.of(prefix.text);
+        try {
+            return path.startsWith(prefixPath) && resolveLinks(path).startsWith(resolveLinks(prefixPath));
+        } catch (IOException unresolvableLink) {
+            return false;
+        }
+    }
+
+    private static Path resolveLinks(Path path) throws IOException {
+        Path existing = path;
+        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
+            existing = existing.resolveSibling("");
+        }
+        return existing.toRealPath().resolve(existing.relativize(path));
     }
 
     public ObjectStore openStore() throws IOException {
