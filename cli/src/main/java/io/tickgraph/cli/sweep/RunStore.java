@@ -73,6 +73,11 @@ final class RunStore {
         }
     }
 
+    /** Returns the directory for a temporary copy of the graph. */
+    Path getScratchDirectory() {
+        return directory.resolve(".merged-graph");
+    }
+
     /** Returns the file that records that this sweep added the graph {@code graphId} to the cluster that has {@code token}. */
     Path getGraphMarker(String graphId, String token) throws IOException {
         String ownerHash = DigestUtils.sha256Hex(readSweepId() + token).substring(0, HASH_LENGTH);

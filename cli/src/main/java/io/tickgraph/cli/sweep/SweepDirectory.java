@@ -20,11 +20,13 @@ final class SweepDirectory {
             Set.of("sweep.csv", "runs.csv", "summary.csv", REPORT_FILE_NAME);
 
     private final OutputDirectory output;
+    private final String title;
     private final Set<String> newFileNames = new HashSet<>(FIRST_RELEASE_NAMES);
 
     /** Refuses a directory in which the sweep would replace a file that no sweep wrote. */
-    SweepDirectory(OutputDirectory output, SweepModels models) throws IOException {
+    SweepDirectory(OutputDirectory output, String title, SweepModels models) throws IOException {
         this.output = output;
+        this.title = title;
         newFileNames.add(RUN_IDS_FILE_NAME);
         models.listTableFileNames().stream()
                 .filter(name -> name.endsWith(".csv"))
@@ -33,6 +35,11 @@ final class SweepDirectory {
             newFileNames.removeAll(FIRST_RELEASE_NAMES);
         }
         output.checkFilesOwned(newFileNames);
+    }
+
+    /** Returns the name of the sweep in its report and in the names of its runs. */
+    String getTitle() {
+        return title;
     }
 
     Path getStagingDirectory() {

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The configured models of a sweep's first replicate. Loading them finds invalid input before any run starts. */
-final class SweepModels {
+public final class SweepModels {
     private static final int DEFAULT_REPORT_COUNTER_COUNT = 24;
 
     /** Bounds the search for a tick at which a fork at a threshold is valid. */

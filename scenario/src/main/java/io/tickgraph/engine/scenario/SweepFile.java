@@ -22,9 +22,10 @@ public final class SweepFile {
     private static final int MAX_RUN_COUNT = 100_000;
     private static final int MAX_VARIANT_COUNT = 10_000;
     private static final String SAMPLE_COLUMN = "sample";
+    private static final String SEED_KEY = "seed";
     private static final String NAME_KEY = "model.name";
     private static final String CLASS_KEY = "model.class";
-    private static final Set<String> SHARED_KEYS = Set.of("seed", "ticks");
+    private static final Set<String> SHARED_KEYS = Set.of(SEED_KEY, "ticks");
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
     /** A key precedes the keys inside it, and array indexes ascend, so that each override finds what it extends. */
@@ -151,13 +152,15 @@ public final class SweepFile {
             var sampleValues = new LinkedHashMap<String, Parameter>();
             sampleValues.put(SAMPLE_COLUMN, new TrackedParameter(new Node.Scalar((long) index, "")));
             for (String key : sample.getKeys()) {
-                recordKind(key, sample.get(key).getKind());
-                sampleValues.put(normalizeKey(key), sample.get(key));
+                if (!key.equals(SEED_KEY)) { // The tables have that column in any case.
+                    recordKind(key, sample.get(key).getKind());
+                    sampleValues.put(normalizeKey(key), sample.get(key));
+                }
             }
             checkLabelsKept(grid, sampleValues);
             var fixedKeys = new HashSet<>(SHARED_KEYS);
             fixedKeys.addAll(sampleValues.keySet());
-            for (GridPoint point : expandGrid(applySettings(base, sample, SHARED_KEYS), grid, fixedKeys)) {
+            for (GridPoint point : expandGrid(applySettings(base, sample, Set.of("ticks")), grid, fixedKeys)) {
                 var values = new LinkedHashMap<>(sampleValues);
                 values.putAll(point.values());
                 points.add(new GridPoint(values, point.scenario()));

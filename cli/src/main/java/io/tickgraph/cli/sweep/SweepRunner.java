@@ -1,0 +1,203 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.cli.run.LabelOptions;
+import io.tickgraph.cli.run.StoredGraphCommands;
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.FileLocks;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.InputChecks;
+import io.tickgraph.server.api.GraphStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Executes sweeps as the command-line options of {@code sweep} and {@code calibrate} specify. */
+public final class SweepRunner {
+    private static final int MAX_PARALLEL_RUN_COUNT = 1024;
+
+    @Option(names = "--graph", required = true, paramLabel = "GRAPH", description = "The graph's directory.")
+    private Path graphDirectory;
+
+    @Option(
+            names = "--parallel",
+            paramLabel = "N",
+            description = "The number of concurrent runs. Default: derived from cores and memory.")
+    private @Nullable Integer parallelRunCount;
+
+    @Option(
+            names = "--delete-runs",
+            description = "Delete the sweep's runs from the cluster once the results are written.")
+    private boolean deletesRuns;
+
+    @Mixin
+    private LabelOptions labels;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    /** The results of a sweep. {@code runs} is indexed by group, variant and replicate. */
+    public record Results(SweepModels models, List<List<List<SweepRun>>> runs, int executedCount, int reusedCount) {}
+
+    /** Refuses invalid options before any input is read or uploaded. */
+    public void validateOptions() {
+        if (parallelRunCount != null) {
+            InputChecks.checkRange("--parallel", parallelRunCount, 1, MAX_PARALLEL_RUN_COUNT);
+        }
+        if (deletesRuns && !cluster.isSpecified()) {
+            throw new InvalidInputException("--delete-runs requires a cluster");
+        }
+        labels.parseLabels();
+    }
+
+    public GraphManifest readGraphManifest() throws IOException {
+        return GraphDirectory.readManifest(graphDirectory);
+    }
+
+    /**
+     * Executes the runs that {@code outputDirectory} lacks, and writes the tables and the report.
+     *
+     * @param title names the runs and the report
+     * @param inputFiles the files that the results must not replace
+     */
+    public Results runSweep(Sweep sweep, String title, Path outputDirectory, List<Path> inputFiles) throws IOException {
+        GraphManifest graph = readGraphManifest();
+        SweepModels models = SweepModels.validateSweep(sweep, graph);
+        Path runsDirectory = Files.createDirectories(outputDirectory.resolve(RunStore.DIRECTORY_NAME));
+        Path lockPath = runsDirectory.resolve(".lock");
+        try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (!FileLocks.tryLock(lockFile, lockPath)) {
+                throw new InvalidInputException("Another sweep is writing to " + outputDirectory);
+            }
+            try (var output = OutputDirectory.lockDirectory(outputDirectory, OutputDirectory.Kind.SWEEP)) {
+                OutputDirectory.checkInputsKept(outputDirectory, OutputDirectory.Kind.SWEEP, inputFiles);
+                var directory = new SweepDirectory(output, title, models);
+                var store = new RunStore(runsDirectory, graph.contentHash());
+                var progressBar = ProgressBar.createForRuns("run");
+                return cluster.isSpecified()
+                        ? executeOnCluster(sweep, models, store, directory, progressBar)
+                        : executeLocally(sweep, models, store, directory, progressBar);
+            }
+        }
+    }
+
+    private Results executeLocally(
+            Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
+            throws IOException {
+        try (var backend = new LocalBackend(
+                new ShardedEngine()::createProgram,
+                graphDirectory,
+                store.getScratchDirectory(),
+                models,
+                labels.parseLabels(),
+                sweep.countRuns(),
+                parallelRunCount)) {
+            return executeSweep(sweep, models, store, directory, backend, progressBar);
+        }
+    }
+
+    private Results executeOnCluster(
+            Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
+            throws IOException {
+        try (var client = cluster.openClient()) {
+            String graphId = uploadGraph(client, models, store, sweep.countRuns());
+            models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
+            GraphClaim claim = createClaim(client, store, graphId);
+            var backend = new ClusterBackend(
+                    client,
+                    graphId,
+                    () -> uploadGraph(client, models, store, sweep.countRuns()),
+                    claim::recordRun,
+                    store.readSweepId(),
+                    labels.parseLabels(),
+                    progressBar::printMessage,
+                    parallelRunCount);
+            Results results = executeSweep(sweep, models, store, directory, backend, progressBar);
+            if (deletesRuns) {
+                if (graphId.equals(models.getGraph().graphId())) {
+                    backend.deleteRuns();
+                } else {
+                    claim.deleteRunsAndGraph(backend, progressBar::printMessage);
+                }
+            }
+            return results;
+        }
+    }
+
+    /** Returns the graph id. Concurrent runs use all machines even if each has one shard. */
+    private String uploadGraph(ClusterClient client, SweepModels models, RunStore store, int runCount)
+            throws IOException {
+        GraphManifest graph = models.getGraph();
+        if (runCount == 1
+                || !SweepGraph.hasMergeableShards(graph)
+                || !GraphDirectory.hasShardFiles(graphDirectory, graph)) {
+            return StoredGraphCommands.uploadGraph(client, graphDirectory).graphId();
+        }
+        try (var merged = SweepGraph.openGraph(graphDirectory, store.getScratchDirectory(), models, true)) {
+            String graphId = GraphDirectory.readManifest(merged.directory()).graphId();
+            GraphClaim claim = createClaim(client, store, graphId);
+            long lastRunId = claim.findLastRunId();
+            boolean isNew = client.listGraphs().stream()
+                    .noneMatch(stored -> stored.graphId().equals(graphId));
+            GraphStatus uploaded = StoredGraphCommands.uploadGraph(client, merged.directory());
+            if (isNew) {
+                claim.recordUpload(uploaded, lastRunId);
+            } else {
+                claim.invalidateIfWithoutRun();
+            }
+            return graphId;
+        }
+    }
+
+    private GraphClaim createClaim(ClusterClient client, RunStore store, String graphId) throws IOException {
+        return new GraphClaim(
+                client,
+                graphId,
+                store.getGraphMarker(graphId, cluster.readClusterFile().token()));
+    }
+
+    private Results executeSweep(
+            Sweep sweep,
+            SweepModels models,
+            RunStore store,
+            SweepDirectory directory,
+            RunBackend backend,
+            ProgressBar progressBar)
+            throws IOException {
+        String sweepName = directory.getTitle().replaceFirst("\\.toml$", "");
+        var scheduler = new SweepScheduler(sweepName, sweep, models, store, backend, progressBar);
+        store.discardResults(backend.findSuspectTasks().keySet());
+        List<List<List<SweepRun>>> runs = scheduler.executeRuns();
+        Collection<String> suspectRuns = backend.findSuspectTasks().values();
+        if (!suspectRuns.isEmpty()) {
+            throw new IOException(suspectRuns.iterator().next() + " Repeat the command to execute it again.");
+        }
+        var tables = new SweepTables(sweep, models, directory.getStagingDirectory());
+        var manifest = ManifestFile.createForGraph(models.getGraph().contentHash());
+        List<GroupSummary> summaries = tables.writeTables(runs, manifest);
+        tables.writeRunIds(deletesRuns ? Map.of() : backend.findRunIds());
+        new SweepReport(sweep, models)
+                .writeReport(
+                        directory.getStagingDirectory().resolve(SweepDirectory.REPORT_FILE_NAME),
+                        directory.getTitle(),
+                        models.getGraph(),
+                        summaries);
+        directory.commitFiles(manifest);
+        return new Results(models, runs, scheduler.getExecutedCount(), scheduler.getReusedCount());
+    }
+}
