@@ -1,5 +1,6 @@
 package io.tickgraph.api;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +130,10 @@ record SingleVertexBlock(Vertex vertex, boolean hasRow) implements VertexBlock {
     @Override
     public BlockSignals readSignals(SignalType type) {
         int count = hasRow ? vertex.getSignalCount(type) : 0;
-        var signals = new BlockSignals(new int[] {0, count}, new long[count], new long[type.wordCount()][count]);
+        // The JVM allocates an array with two given dimensions in its runtime, which is many times slower.
+        long[][] words = new long[type.wordCount()][];
+        Arrays.setAll(words, _ -> new long[count]);
+        var signals = new BlockSignals(new int[] {0, count}, new long[count], words);
         for (int position = 0; position < count; position++) {
             signals.sourceIds()[position] = vertex.getSignalSourceId(type, position);
             for (int word = 0; word < type.wordCount(); word++) {

@@ -61,10 +61,13 @@ record AttemptSender(
 
     private void sendUniform(Vertex sender, double hazard) {
         AttemptWindow window = AttemptWindow.findWindow(sender, fields, process);
-        for (int edgeIndex = 0, degree = sender.getOutDegree(); edgeIndex < degree; edgeIndex++) {
-            long threshold = window.findAttempt(edgeIndex, hazard);
-            if (threshold != AttemptThresholds.NONE && AttemptThresholds.decode(threshold) < hazard) {
-                sender.send(types.uniform(), edgeIndex);
+        for (int firstIndex = 0, degree = sender.getOutDegree(); firstIndex < degree; firstIndex += Long.BYTES) {
+            for (int mask = window.findCandidates(firstIndex, degree, hazard); mask != 0; mask &= mask - 1) {
+                int edgeIndex = firstIndex + Integer.numberOfTrailingZeros(mask);
+                long threshold = window.findAttempt(edgeIndex, hazard);
+                if (threshold != AttemptThresholds.NONE && AttemptThresholds.decode(threshold) < hazard) {
+                    sender.send(types.uniform(), edgeIndex);
+                }
             }
         }
     }
@@ -79,7 +82,7 @@ record AttemptSender(
             long threshold = window.findAttempt(edgeIndex, bounds.computeBound(state, layer, weight) * factor);
             if (threshold != AttemptThresholds.NONE) {
                 long[][] payload = {{columns[0][row]}, {columns[columns.length - 1][row]}};
-                long[][] words = new long[2][1];
+                long[][] words = {{0}, {0}};
                 function.encodeExposures(sender, payload, new long[] {layer}, new double[] {weight}, 1, words);
                 sender.send(types.detailed(), edgeIndex, new long[] {words[0][0], words[1][0], threshold});
             }

@@ -28,11 +28,25 @@ record AttemptWindow(long key, int tickCount, int offset) {
                 offset);
     }
 
+    /**
+     * Returns a bit for each of the edges from {@code firstIndex}, a multiple of 8, whose leading byte allows an attempt under
+     * {@code bound}. It covers at most 8 edges, all below {@code degree}.
+     */
+    int findCandidates(int firstIndex, int degree, double bound) {
+        long leadingBytes = drawLeadingBytes(firstIndex);
+        double minSurvival = bound > POISSON_LIMIT ? 0 : AttemptThresholds.computeMinSurvival(bound, tickCount);
+        int byteLimit = 0x100 - (int) (minSurvival * 0x100);
+        int mask = 0;
+        for (int index = 0; index < Long.BYTES; index++) {
+            mask |= ((((int) (leadingBytes >>> (index * Byte.SIZE)) & 0xFF) - byteLimit) >>> 31) << index;
+        }
+        return mask & ((1 << Math.min(degree - firstIndex, Long.BYTES)) - 1);
+    }
+
     /** Returns the encoded threshold of an edge if it is an attempt under {@code bound}; otherwise {@link AttemptThresholds#NONE}. */
     long findAttempt(int edgeIndex, double bound) {
         long edgeKey = RandomStream.drawWithKey(key, edgeIndex);
-        // Eight edges share a draw for their leading bytes, which rule out most of them.
-        long leadingByte = RandomStream.drawWithKey(key, -1 - edgeIndex / 8) >>> (edgeIndex % 8 * 8);
+        long leadingByte = drawLeadingBytes(edgeIndex) >>> (edgeIndex % 8 * 8);
         double survival = 1 - RandomStream.toUnitInterval((leadingByte << 56) | (edgeKey >>> 8));
         double minSurvival = AttemptThresholds.computeMinSurvival(bound, tickCount);
         for (int index = 1; survival > minSurvival; index++) {
@@ -49,5 +63,10 @@ record AttemptWindow(long key, int tickCount, int offset) {
         return highSurvival > AttemptThresholds.computeMinHighSurvival(bound)
                 ? AttemptThresholds.encodeHigh(highSurvival)
                 : AttemptThresholds.NONE;
+    }
+
+    /** Eight edges share a draw for their leading bytes, which rule out most of them. */
+    private long drawLeadingBytes(int edgeIndex) {
+        return RandomStream.drawWithKey(key, -1 - edgeIndex / 8);
     }
 }

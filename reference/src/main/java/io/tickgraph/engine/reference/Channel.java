@@ -122,7 +122,7 @@ final class Channel {
                 SentSignals sent = outbox.getSentSignals(rangeIndex);
                 EdgeFunction function = type.edgeFunction();
                 if (type.perEdge()) {
-                    deliverEdgeSignals(rangeIndex, sent.edgeSignals());
+                    deliverEdgeSignals(rangeIndex, sent.edgeSignals(), sendingTick);
                 } else if (function != null) {
                     applyEdgeFunction(rangeIndex, sent, function, sendingTick);
                 } else {
@@ -132,11 +132,30 @@ final class Channel {
         }
     }
 
-    private void deliverEdgeSignals(int rangeIndex, LongArrayList signals) {
-        for (int offset = 0; offset < signals.size(); offset += 2 + type.wordCount()) {
-            int target = (int) signals.getLong(offset + 1);
-            if (acceptsSignals(target)) {
-                getInbox().addSignal(rangeIndex, signals.getLong(offset), target, signals.elements(), offset + 2);
+    /** Each step loops over a few signals, so that their cache misses overlap. */
+    private void deliverEdgeSignals(int rangeIndex, LongArrayList signals, TickView sendingTick) {
+        int length = 2 + type.wordCount();
+        var neighbors = new NeighborList(graph);
+        var source = new GraphCursor(graph);
+        var edge = new EdgeCursor(source, sendingTick);
+        for (int first = 0; first < signals.size(); first += NeighborList.MAX_SOURCE_COUNT * length) {
+            int[] sources = new int[Math.min(NeighborList.MAX_SOURCE_COUNT, (signals.size() - first) / length)];
+            int[] targets = new int[sources.length];
+            for (int index = 0; index < sources.length; index++) {
+                sources[index] = (int) signals.getLong(first + index * length);
+            }
+            neighbors.prefetchRows(sources);
+            for (int index = 0; index < sources.length; index++) {
+                source.selectVertex(sources[index]);
+                edge.selectEdge((int) signals.getLong(first + index * length + 1));
+                targets[index] = edge.getTarget();
+            }
+            for (int index = 0; index < sources.length; index++) {
+                if (acceptsSignals(targets[index])) {
+                    source.selectVertex(sources[index]);
+                    int offset = first + index * length + 2;
+                    getInbox().addSignal(rangeIndex, source.getId(), targets[index], signals.elements(), offset);
+                }
             }
         }
     }

@@ -6,6 +6,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.TickView;
 import io.tickgraph.graph.OutEdgeCursor;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One outgoing edge of the current vertex of {@code source}, addressed in canonical order. Not thread-safe. */
 class EdgeCursor implements Edge {
@@ -13,6 +14,8 @@ class EdgeCursor implements Edge {
     private final TickView tickView;
     private int loadedVertex = -1;
     private int degree;
+    private int loadedCount;
+    private @Nullable OutEdgeCursor edges;
     private int[] targets = {};
     private long[] targetIds = {};
     private int[] attributeRows = {};
@@ -26,9 +29,10 @@ class EdgeCursor implements Edge {
 
     final void selectEdge(int newEdgeIndex) {
         if (loadedVertex != source.getVertex()) {
-            loadEdges();
+            beginVertex();
         }
         edgeIndex = Objects.checkIndex(newEdgeIndex, degree);
+        loadEdges(Objects.requireNonNull(edges));
     }
 
     final int getTarget() {
@@ -64,7 +68,7 @@ class EdgeCursor implements Edge {
         return source.getSection().file().getEdgeAttribute(attribute.index()).getLong(attributeRows[edgeIndex]);
     }
 
-    private void loadEdges() {
+    private void beginVertex() {
         loadedVertex = source.getVertex();
         degree = source.getOutDegree();
         if (degree > targets.length) {
@@ -73,10 +77,16 @@ class EdgeCursor implements Edge {
             attributeRows = new int[degree];
             parallelIndexes = new int[degree];
         }
-        FlatGraph.Section section = source.getSection();
-        var edges = new OutEdgeCursor(section.file());
+        edges = new OutEdgeCursor(source.getSection().file());
         edges.resetToVertex(source.getIndexInFile());
-        for (int index = 0; edges.advanceEdge(); index++) {
+        loadedCount = 0;
+    }
+
+    /** Loads the edges up to the selected one. */
+    private void loadEdges(OutEdgeCursor edges) {
+        FlatGraph.Section section = source.getSection();
+        while (loadedCount <= edgeIndex && edges.advanceEdge()) {
+            int index = loadedCount++;
             targets[index] = edges.isLocal()
                     ? section.start() + edges.getLocalTarget()
                     : section.cutTargets()[section.getCutIndex(edges.getEdge())];

@@ -34,7 +34,7 @@ final class NeighborList {
             targets = new int[edgeCount];
             sourceIndexes = new byte[edgeCount];
         }
-        prefetchChecksum = prefetchRows(sources);
+        prefetchRows(sources);
         size = 0;
         for (int index = 0; index < sources.length; index++) {
             cursor.selectVertex(sources[index]);
@@ -79,7 +79,7 @@ final class NeighborList {
         return targets[index];
     }
 
-    private int prefetchRows(int[] sources) {
+    void prefetchRows(int[] sources) {
         int sum = 0;
         for (int source : sources) {
             cursor.selectVertex(source);
@@ -90,7 +90,7 @@ final class NeighborList {
                     + file.getLocalTarget(file.getBoundaryOffset(vertex), 0)
                     + section.cutTargets()[section.getCutIndex(file.getOutgoingEdgeStart(vertex))];
         }
-        return sum;
+        prefetchChecksum = sum;
     }
 
     private void appendEdges(int sourceIndex) {

@@ -15,7 +15,7 @@ final class Outbox {
      * What one range of vertices sent in a finished tick.
      *
      * @param payloads the payload words of each element of {@code broadcasters}
-     * @param edgeSignals the source id, target and words of each per-edge signal
+     * @param edgeSignals the source vertex, edge index and words of each per-edge signal
      */
     record SentSignals(int[] broadcasters, LongArrayList payloads, LongArrayList edgeSignals) {}
 
@@ -56,11 +56,11 @@ final class Outbox {
         broadcastModes[vertex] = NO_BROADCAST;
     }
 
-    void sendOnEdge(int rangeIndex, long sourceId, int target, long[] payload) {
+    void sendOnEdge(int rangeIndex, int vertex, int edgeIndex, long[] payload) {
         prepareSend(true, payload);
         LongArrayList signals = edgeSignalsByRange[rangeIndex];
-        signals.add(sourceId);
-        signals.add(target);
+        signals.add(vertex);
+        signals.add(edgeIndex);
         for (long word : payload) {
             signals.add(word);
         }

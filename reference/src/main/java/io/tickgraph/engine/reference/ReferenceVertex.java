@@ -33,7 +33,6 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     private final boolean adaptsToFork;
     private final TickEffects effects;
     private final EdgeCursor readEdge;
-    private final EdgeCursor sendEdge;
     private final ReceivedSignals[] receivedByType;
     private final UsedEdges[] usedEdgesByType;
 
@@ -49,7 +48,6 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
         usedEdgesByType = new UsedEdges[state.channels().length];
         Arrays.fill(usedEdgesByType, new UsedEdges(-1, new BitSet()));
         readEdge = new EdgeCursor(this, tickValues);
-        sendEdge = new EdgeCursor(this, tickValues);
     }
 
     @Override
@@ -187,7 +185,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
         if (adaptsToFork) {
             throw new IllegalStateException("adaptToFork must not call send");
         }
-        sendEdge.selectEdge(edgeIndex);
+        Objects.checkIndex(edgeIndex, getOutDegree());
         if (usedEdgesByType[type.index()].vertex() != getVertex()) {
             usedEdgesByType[type.index()] = new UsedEdges(getVertex(), new BitSet());
         }
@@ -196,7 +194,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
             throw new IllegalStateException(
                     "Signal type '" + type.name() + "' was already sent on edgeIndex=" + edgeIndex + " in this tick");
         }
-        getChannel(type).getOutbox().sendOnEdge(rangeIndex, getId(), sendEdge.getTarget(), payload);
+        getChannel(type).getOutbox().sendOnEdge(rangeIndex, getVertex(), edgeIndex, payload);
         usedEdges.set(edgeIndex);
     }
 
