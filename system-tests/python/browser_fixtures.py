@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import pytest
@@ -42,6 +43,16 @@ window.fetch = async (url, options) => {
 };
 """
 
+# The page reads document.hidden before each refresh, and skips the refresh if it is true.
+SUSPEND_REFRESHES_SCRIPT = """
+window.isSuspended = false;
+Object.defineProperty(document, "hidden", { configurable: true, get: () => (window.isSuspended = true) });
+"""
+
+HAS_FITTED_CHART_SCRIPT = """
+return document.querySelector("#chart .u-wrap").clientWidth === document.getElementById("chart").clientWidth;
+"""
+
 
 class Page:
     def __init__(self, browser: WebDriver) -> None:
@@ -63,6 +74,24 @@ class Page:
 
     def select_run(self, run: Run) -> None:
         self.browser.execute_script("location.hash = arguments[0]", run.run_id)
+
+    @contextmanager
+    def suspend_refreshes(self) -> Iterator[None]:
+        """Keeps the layout constant for pointer actions. A refresh may replace elements or insert a banner."""
+        self.browser.execute_script(SUSPEND_REFRESHES_SCRIPT)
+        wait_until(lambda: self.browser.execute_script("return window.isSuspended"))
+        yield
+        self.browser.execute_script("delete document.hidden")
+
+    def wait_for_chart_width(self) -> None:
+        wait_until(lambda: self.browser.execute_script(HAS_FITTED_CHART_SCRIPT))
+
+    def double_click(self, selector: str) -> None:
+        """Unlike a double click of WebDriver, this one does not require two commands within 500 ms."""
+        box = self.browser.find_element(By.CSS_SELECTOR, selector).rect
+        event = {"x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2, "button": "left", "clickCount": 2}
+        for event_type in ["mousePressed", "mouseReleased"]:
+            self.browser.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": event_type, **event})
 
     def list_properties(self, selector: str, name: str) -> list[Any]:
         script = "return [...document.querySelectorAll(arguments[0])].map((element) => element[arguments[1]])"

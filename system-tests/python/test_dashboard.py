@@ -154,7 +154,8 @@ def test_counter_names_are_shown_as_text(page: Page, cluster: Cluster, graph_dir
     run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
 
     page.wait_for_text("run-list", rf"Run {run.run_id} endemic\s+completed")
-    page.browser.find_element(By.CSS_SELECTOR, f"a[href='#{run.run_id}']").click()
+    with page.suspend_refreshes():
+        page.browser.find_element(By.CSS_SELECTOR, f"a[href='#{run.run_id}']").click()
 
     page.wait_for_text("curves", markup)
     assert page.count_elements("em") == 0

@@ -173,18 +173,20 @@ def test_logarithmic_scale_keeps_the_zoom(page: Page, sampled_run: Run) -> None:
         ActionChains(page.browser).move_to_element_with_offset(plot, offset_pixels, 0).perform()
         return page.read_text("curve-tick")
 
-    page.set_viewport(1400, 2000)  # Without a scrollbar, the chart has its final width at once.
     page.select_run(sampled_run)
     page.wait_for_text("curve-tick", "tick 200")
-    unzoomed_text = read_tick_at_offset(-100)
-    read_tick_at_offset(0)
-    ActionChains(page.browser).click_and_hold().move_by_offset(100, 0).release().perform()
-    zoomed_text = read_tick_at_offset(-100)
-    assert zoomed_text != unzoomed_text
+    with page.suspend_refreshes():
+        page.set_viewport(1500, 2000)  # The chart follows its element without a refresh.
+        page.wait_for_chart_width()
+        unzoomed_text = read_tick_at_offset(-100)
+        read_tick_at_offset(0)
+        ActionChains(page.browser).click_and_hold().move_by_offset(100, 0).release().perform()
+        zoomed_text = read_tick_at_offset(-100)
+        assert zoomed_text != unzoomed_text
 
-    for _ in range(2):
-        page.browser.find_element(By.ID, "logarithmic").click()
-        assert read_tick_at_offset(-100) == zoomed_text
+        for _ in range(2):
+            page.browser.find_element(By.ID, "logarithmic").click()
+            assert read_tick_at_offset(-100) == zoomed_text
 
-    ActionChains(page.browser).double_click().perform()
-    assert read_tick_at_offset(-100) == unzoomed_text
+        page.double_click("#chart .u-over")
+        assert read_tick_at_offset(-100) == unzoomed_text

@@ -118,7 +118,9 @@ def test_zoomed_chart_keeps_the_tick_under_the_cursor(page: Page, active_run: Ru
     page.wait_for_text("curve-tick", "tick 900,000")
     plot = page.browser.find_element(By.CSS_SELECTOR, "#chart .u-over")
     actions = ActionChains(page.browser).move_to_element(plot).click_and_hold().move_by_offset(100, 0).release()
-    actions.move_by_offset(-20, 0).perform()
+    with page.suspend_refreshes():
+        page.wait_for_chart_width()
+        actions.move_by_offset(-20, 0).perform()
     page.wait_for_text("curve-tick", "tick 8")
     expected_text = page.read_text("curve-tick")
 

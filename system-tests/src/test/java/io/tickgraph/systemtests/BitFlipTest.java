@@ -2,6 +2,9 @@ package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,29 +25,51 @@ class BitFlipTest extends SystemTestBase {
                         "model.stride=" + stride,
                         "verify=\"" + verify + "\""));
         for (int flipCount = 1; flipCount <= FLIP_COUNT; flipCount++) {
-            run.waitForProgress();
-            flipBit(run, flipCount);
+            int bitIndex = 12345 * flipCount;
+            int expectedEventCount = flipCount;
+            Polling.waitUntil("a detected flip of bit=" + bitIndex, () -> tryDetectFlip(run, bitIndex));
+            Polling.waitUntil(
+                    "corruption event " + flipCount,
+                    () -> run.getEvents("corruption"),
+                    events -> events.stream()
+                                    .filter(event -> event.shard() == SHARD)
+                                    .count()
+                            >= expectedEventCount);
         }
         assertRunContinues(run);
     }
 
-    private void flipBit(TestRun run, int flipCount) throws Exception {
-        String path = "/api/v1/runs/" + run.id() + "/shards/" + SHARD + "/bit-flip?bit=" + 12345 * flipCount;
+    /**
+     * Returns true once a worker has detected the flip. Returns false only if the logs show that no executor has it, as
+     * after a migration of the shard between the request and the next verification.
+     */
+    private boolean tryDetectFlip(TestRun run, int bitIndex) throws Exception {
+        run.waitForProgress();
+        String detectionPattern = "The memory of shard=" + SHARD + " is corrupt";
+        String removalPattern = "(Ignored|Closed the executor with) the flip of bit=" + bitIndex + "\\b";
+        long detectionCount = countLogMatches(cluster.listWorkers(), detectionPattern);
+        long removalCount = countLogMatches(cluster.listProcesses(), removalPattern);
+
+        String path = "/api/v1/runs/" + run.id() + "/shards/" + SHARD + "/bit-flip?bit=" + bitIndex;
+        String token = cluster.readClusterFile().token();
         assertEquals(
-                202,
-                cluster.sendRequest(
-                                "coordinator-1",
-                                "POST",
-                                path,
-                                cluster.readClusterFile().token())
-                        .join());
+                202, cluster.sendRequest("coordinator-1", "POST", path, token).join());
+
+        // A worker logs a detection before it closes the executor.
         Polling.waitUntil(
-                "the detection of bit flip " + flipCount,
-                () -> cluster.getClient().getEvents(run.id()),
-                events -> events.stream()
-                                .filter(event ->
-                                        event.shard() == SHARD && event.type().equals("corruption"))
-                                .count()
-                        >= flipCount);
+                "the removal of the flip of bit=" + bitIndex,
+                () -> countLogMatches(cluster.listProcesses(), removalPattern) > removalCount);
+        return countLogMatches(cluster.listWorkers(), detectionPattern) > detectionCount;
+    }
+
+    private long countLogMatches(List<String> processNames, String pattern) throws IOException {
+        long matchCount = 0;
+        for (String name : processNames) {
+            matchCount += Pattern.compile(pattern)
+                    .matcher(cluster.readLog(name))
+                    .results()
+                    .count();
+        }
+        return matchCount;
     }
 }

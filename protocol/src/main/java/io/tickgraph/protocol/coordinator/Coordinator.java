@@ -414,9 +414,15 @@ public final class Coordinator implements Node, ClusterService {
                 .filter(run -> shard >= 0 && shard < run.activity().shards().size())
                 .ifPresent(run -> directory
                         .findWorker(run.activity().shards().get(shard).worker())
-                        .ifPresent(worker -> environment.send(
-                                worker.identity().address(),
-                                new Order.FlipBit(
-                                        new RunEpoch(runId, run.ownership().epoch()), shard, bitIndex))));
+                        .ifPresentOrElse(
+                                worker -> environment.send(
+                                        worker.identity().address(),
+                                        new Order.FlipBit(
+                                                new RunEpoch(
+                                                        runId, run.ownership().epoch()),
+                                                shard,
+                                                bitIndex)),
+                                () -> LOGGER.info(
+                                        "Ignored the flip of bit={}: shard={} has no primary", bitIndex, shard)));
     }
 }

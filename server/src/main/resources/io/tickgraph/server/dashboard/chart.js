@@ -29,6 +29,7 @@ export class Chart {
   #forkTick;
   #forkMarker;
   #valueElements;
+  #resizeObserver = new ResizeObserver(() => this.#updateWidth());
 
   /** `calendar` is undefined without dates, and `forkTick` is -1 unless the run is a fork. */
   constructor(series, calendar, forkTick) {
@@ -41,6 +42,7 @@ export class Chart {
     getElement("chart").style.minHeight = `${HEIGHT}px`;
     this.#plot = new uPlot(this.#createOptions(series), [[], ...series.map(() => [])], getElement("chart"));
     this.#plot.over.append(this.#forkMarker);
+    this.#resizeObserver.observe(getElement("chart"));
   }
 
   /** Returns the range of ticks that the user has selected, or undefined. */
@@ -55,16 +57,20 @@ export class Chart {
     if (zoom) {
       this.#plot.setScale("x", zoom); // Redraws the range, whose indexes change when old ticks expire.
     }
-    const width = getElement("chart").clientWidth;
-    if (this.#plot.width !== width) {
-      this.#plot.setSize({ width, height: HEIGHT });
-    }
-    // uPlot applies a new size, and moves its cursor to match, in a microtask.
+    // uPlot applies new scales in a microtask.
     queueMicrotask(() => this.#renderValues(this.#plot));
   }
 
   destroy() {
+    this.#resizeObserver.disconnect();
     this.#plot.destroy();
+  }
+
+  #updateWidth() {
+    const width = getElement("chart").clientWidth;
+    if (width > 0 && this.#plot.width !== width) {
+      this.#plot.setSize({ width, height: HEIGHT });
+    }
   }
 
   #formatTick(tick) {

@@ -18,9 +18,13 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
 public final class LoadedShard implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoadedShard.class);
+
     final ShardExecutor executor;
     final SetupRepeater setupRepeater;
     private final PinnedHeap.Reservation heap;
@@ -50,6 +54,9 @@ public final class LoadedShard implements AutoCloseable {
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
     private long rowGrowthBytes;
+
+    /** The argument of the last {@link #flipStateBit}, or null. */
+    private volatile @Nullable Long flippedBitIndex;
 
     private volatile @Nullable StateCapture capture;
 
@@ -260,6 +267,12 @@ public final class LoadedShard implements AutoCloseable {
         }
     }
 
+    /** Fault injection. Runs in a task. */
+    void flipStateBit(long bitIndex) {
+        executor.flipStateBit(bitIndex);
+        flippedBitIndex = bitIndex;
+    }
+
     /** Verifies all that the results so far depend on. Runs in a task. */
     void verifyMemory() {
         verifyTopology();
@@ -291,6 +304,9 @@ public final class LoadedShard implements AutoCloseable {
 
     @Override
     public void close() {
+        if (flippedBitIndex != null) {
+            LOGGER.info("Closed the executor with the flip of bit={} at tick={}", flippedBitIndex, position.tick());
+        }
         releaseHeap();
         closeCapture();
         executor.close();

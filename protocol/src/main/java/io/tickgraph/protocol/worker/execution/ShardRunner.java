@@ -19,12 +19,16 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives one shard's executor. In every role it loads the replica's checkpoint and replays the log, checking each
  * position; a primary then executes released ticks. Recovery, takeover, migration, standbys and audits all use this.
  */
 public final class ShardRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
+
     private static final int PRIMARY_SLICE_FACTOR = 12;
     static final int MAX_SLICE_RECORDS = 256;
     static final long MAX_SLICE_BYTES = 16L << 20;
@@ -189,7 +193,10 @@ public final class ShardRunner {
     }
 
     public void flipStateBit(long bitIndex) {
-        runExclusively(loaded -> Executors.callable(() -> loaded.executor.flipStateBit(bitIndex)), _ -> {}, () -> {});
+        runExclusively(
+                loaded -> Executors.callable(() -> loaded.flipStateBit(bitIndex)),
+                _ -> {},
+                () -> LOGGER.info("Ignored the flip of bit={}: shard={} has no executor here", bitIndex, shard));
     }
 
     /** Runs a task between two ticks, on verified state. Exactly one of the callbacks runs. */
