@@ -8,6 +8,7 @@ import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.run.TickTime;
+import io.tickgraph.protocol.run.verification.StandbyLag;
 import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -40,6 +41,9 @@ public interface ClusterService {
 
     /** Returns the times of the latest ticks from {@code firstTick} on; empty unless this process coordinates the run. */
     List<TickTime> listTickTimes(long runId, long firstTick);
+
+    /** Returns no value unless this process coordinates the run, and the run may defer its verification. */
+    Optional<StandbyLag> findStandbyLag(long runId);
 
     /** Returns the position and the reason of each waiting run of {@code state}, by run id. */
     Map<Long, QueueEntry> describeQueue(ClusterState state);

@@ -28,6 +28,7 @@ import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.RunCoordinator;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.run.TickTime;
+import io.tickgraph.protocol.run.verification.StandbyLag;
 import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -357,6 +358,11 @@ public final class Coordinator implements Node, ClusterService {
     public List<TickTime> listTickTimes(long runId, long firstTick) {
         RunCoordinator run = runs.get(runId);
         return run == null ? List.of() : run.listTickTimes(firstTick);
+    }
+
+    @Override
+    public Optional<StandbyLag> findStandbyLag(long runId) {
+        return Optional.ofNullable(runs.get(runId)).flatMap(RunCoordinator::findStandbyLag);
     }
 
     @Override

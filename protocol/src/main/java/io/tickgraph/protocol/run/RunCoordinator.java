@@ -31,6 +31,7 @@ import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.run.verification.Auditor;
 import io.tickgraph.protocol.run.verification.FaultHandler;
 import io.tickgraph.protocol.run.verification.GraphChecks;
+import io.tickgraph.protocol.run.verification.StandbyLag;
 import io.tickgraph.protocol.run.verification.VerificationTracker;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.FaultyMachines;
@@ -152,6 +153,10 @@ public final class RunCoordinator {
 
     public List<TickTime> listTickTimes(long firstTick) {
         return tickTimes.listTimesFrom(firstTick);
+    }
+
+    public Optional<StandbyLag> findStandbyLag() {
+        return phase == RunPhase.DISCOVERING ? Optional.empty() : verification.findStandbyLag();
     }
 
     public void start() {

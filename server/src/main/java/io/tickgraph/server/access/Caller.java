@@ -71,7 +71,8 @@ public record Caller(UserToken token) {
     public void checkOwner(String subject, String owner) {
         if (!mayActFor(owner)) {
             throw new ForbiddenResponse(subject + (owner.isEmpty() ? " has no owner" : " belongs to '" + owner + "'")
-                    + ", and this token to '" + getUser() + "'. Only its owner or an administrator may change it");
+                    + ". Only its owner or an administrator may change it, but the token's user is '" + getUser()
+                    + "'");
         }
     }
 

@@ -8,6 +8,7 @@ import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.run.verification.StandbyLag;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
@@ -22,6 +23,7 @@ import io.tickgraph.server.api.Readiness;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,11 +65,22 @@ final class ClusterRoutes {
             ClusterState state = cluster.readState();
             report.addClusterMetrics(state, describeCluster(state));
             addStatusMetrics(report, state);
+            report.addStandbyMetrics(cluster.queryService(service -> mapStandbyLags(service, state)));
             report.addQuorumMetric(true);
         } catch (ServiceUnavailableResponse noQuorum) {
             report.addQuorumMetric(false);
         }
         report.writeTo(context.contentType(MetricsReport.CONTENT_TYPE).outputStream());
+    }
+
+    private static Map<Long, StandbyLag> mapStandbyLags(ClusterService service, ClusterState state) {
+        Map<Long, StandbyLag> lagsByRunId = new HashMap<>();
+        for (RunRecord run : state.runs()) {
+            if (!run.isInternal() && run.lifecycle().isActive()) {
+                service.findStandbyLag(run.id()).ifPresent(lag -> lagsByRunId.put(run.id(), lag));
+            }
+        }
+        return lagsByRunId;
     }
 
     /** An unreadable page of finished runs would make the counts by state wrong, so they are omitted. */

@@ -7,7 +7,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tickgraph.protocol.run.verification.StandbyLag;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
@@ -19,7 +21,9 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -92,6 +96,18 @@ final class MetricsReport {
                         RunStatus::firstSuspectTick);
     }
 
+    void addStandbyMetrics(Map<Long, StandbyLag> lagsByRunId) {
+        var lags = new Series<>(List.copyOf(lagsByRunId.entrySet()), entry -> createRunLabels(entry.getKey()));
+        lags.addGauge(
+                "run_standby_lag_ticks",
+                "Ticks by which the slowest standby trails its primary",
+                entry -> entry.getValue().tickCount());
+        lags.addGauge(
+                "run_shards_without_standby",
+                "Shards whose standby is absent or stalled",
+                entry -> entry.getValue().uncoveredShardCount());
+    }
+
     void writeTo(OutputStream output) throws IOException {
         PrometheusTextFormatWriter.create().write(output, snapshots.build());
     }
@@ -127,6 +143,10 @@ final class MetricsReport {
                 "Committed ticks after the verified tick",
                 run -> run.getCommittedTick() - run.getVerifiedTick());
         runs.addGauge(
+                "run_deferred_ticks",
+                "Committed ticks that await their second execution",
+                run -> run.progress().deferredTickCount());
+        runs.addGauge(
                 "run_final_tick",
                 "Last tick of the scenario",
                 run -> run.getSpec().finalTick());
@@ -139,6 +159,27 @@ final class MetricsReport {
                 "Time in the " + phase + " phase, summed over ticks",
                 run -> nanos.applyAsDouble(run.activity().timings()) / 1e9));
         addArchiveMetrics(cluster);
+        addPauseMetric(cluster);
+    }
+
+    private void addPauseMetric(ClusterState cluster) {
+        List<Labels> pauses = cluster.runs().stream()
+                .filter(run -> !run.isInternal())
+                .flatMap(run ->
+                        findPauseReason(run.lifecycle())
+                                .map(reason -> createRunLabels(run.id()).add("reason", reason))
+                                .stream())
+                .toList();
+        new Series<>(pauses, labels -> labels)
+                .addGauge("run_paused", "1 while the run is stopped for this reason", _ -> 1);
+    }
+
+    /** Includes an ended run that lacks a resource to store its results. */
+    static Optional<String> findPauseReason(Lifecycle lifecycle) {
+        if (!lifecycle.phase().isTerminal() && (lifecycle.isPausedByUser() || lifecycle.isSuspended())) {
+            return Optional.of(lifecycle.isPausedByUser() ? "user" : "preemption");
+        }
+        return lifecycle.stall().map(stall -> stall.resource().name().toLowerCase(Locale.ROOT));
     }
 
     /** Of a run with several archives, reports the most recent. The age of one that has never been written is that of its run. */
@@ -162,6 +203,21 @@ final class MetricsReport {
                                         .max()
                                         .orElse(run.submission().epochMillis()))
                         / 1e3);
+        runs.addGauge(
+                "run_archive_interval_seconds",
+                "Shortest interval between the updates of an archive, or 0",
+                run -> run.archives().targets().stream()
+                        .mapToInt(RunArchives.Target::intervalSeconds)
+                        .filter(seconds -> seconds > 0)
+                        .min()
+                        .orElse(0));
+        runs.addGauge(
+                "run_failing_archives",
+                "Archives whose last update has failed, and is repeated",
+                run -> (double) run.archives().targets().stream()
+                        .filter(target -> target.isActive(run)
+                                && !target.lastAttempt().error().isEmpty())
+                        .count());
     }
 
     private static Stream<RunArchives.Extent> streamExtents(RunRecord run) {

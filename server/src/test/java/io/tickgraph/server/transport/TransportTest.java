@@ -125,6 +125,24 @@ class TransportTest {
         }
     }
 
+    @ParameterizedTest(name = "tls={0}")
+    @ValueSource(booleans = {false, true})
+    void rejectsProcessThatHasOnlyTheClusterFile(boolean tls) throws Exception {
+        ClusterCredentials cluster = RecordingNode.CREDENTIALS;
+        var own = ClusterCredentials.generate(List.of());
+        var credentials = new ClusterCredentials(
+                cluster.clusterId(),
+                cluster.apiToken(),
+                cluster.apiToken(),
+                cluster.caCertificatePem(),
+                own.processCertificatePem(),
+                own.processKeyPem());
+        try (var member = new RecordingNode(tls);
+                var client = new RecordingNode(tls, 0, credentials)) {
+            assertRejected(client, member);
+        }
+    }
+
     @Test
     void tlsListenerRejectsPlaintext() throws Exception {
         try (var encrypted = new RecordingNode(true);

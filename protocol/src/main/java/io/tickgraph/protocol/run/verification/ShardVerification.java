@@ -32,6 +32,12 @@ final class ShardVerification {
         return needsLocalReplay() ? Math.max(standbyTick, localTick) : standbyTick;
     }
 
+    /** A standby that is still loading has no position, and counts from the verified tick. */
+    int countLagTicks(int primaryTick) {
+        int tick = standbyTick == CommitRule.NO_TICK ? verifiedTick : standbyTick;
+        return hasStandby ? Math.max(0, primaryTick - tick) : 0;
+    }
+
     /** {@code targetTick} is the shard's last position that has passed the barrier. */
     void recordStandbyTick(int tick, int targetTick, long elapsedNanos, long timeoutNanos) {
         boolean isProgressing = !hasStandby || tick > standbyTick || tick >= targetTick;

@@ -17,6 +17,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Gives each shard a second execution: its standby, or else a local replay on its primary's worker. If the policy allows
@@ -114,6 +115,21 @@ public final class VerificationTracker {
     /** Returns whether a run that has ended keeps its logs, from which its deferred ticks are about to be verified. */
     public boolean delaysRetirement() {
         return hasDeferredTicks() && nanosSinceEnd < RETIREMENT_INTERVAL_COUNT * rebuildIntervalNanos;
+    }
+
+    /** Returns the lag as of {@link #updateShards}, or no value if the policy defers no tick and so bounds it. */
+    public Optional<StandbyLag> findStandbyLag() {
+        if (!policy.allowsDeferral()) {
+            return Optional.empty();
+        }
+        int tickCount = 0;
+        for (int shard = 0; shard < shards.length; shard++) {
+            tickCount = Math.max(
+                    tickCount,
+                    shards[shard].countLagTicks(
+                            window.getCompleted().getPosition(shard).tick()));
+        }
+        return Optional.of(new StandbyLag(tickCount, localReplayShards.cardinality()));
     }
 
     /** Selects the shards that need a local replay under {@code placement}. */

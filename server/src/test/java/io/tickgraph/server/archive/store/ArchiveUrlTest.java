@@ -44,6 +44,21 @@ class ArchiveUrlTest {
         assertFalse(String.valueOf(refusal.getMessage()).contains("secret"), refusal.getMessage());
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "s3://lab/alice, s3://lab/alice/, true",
+        "s3://lab/alice/1, s3://lab/alice, true",
+        "s3://lab/alice, s3://lab, true",
+        "s3://lab/alice-2/1, s3://lab/alice, false",
+        "s3://lab-2/alice, s3://lab, false",
+        "s3://lab, s3://lab/alice, false",
+        "s3://lab/alice, /, false",
+        "/lab/alice, s3://lab, false"
+    })
+    void comparesWholeSegmentsWithPrefix(String url, String prefix, boolean expected) {
+        assertEquals(expected, new ArchiveUrl(url).isBelow(new ArchiveUrl(prefix)));
+    }
+
     @Test
     void resolvesArgumentAgainstWorkingDirectory() {
         assertEquals(
