@@ -228,10 +228,13 @@ public final class ClusterClient implements RunSource, AutoCloseable {
      */
     public RunStatus forkRun(String requestId, long parentRunId, int tick, List<String> overrides, RunLabels labels)
             throws IOException {
-        Scenario scenario = Scenario.parseJson(
-                        getInputs(parentRunId).segments().getLast().scenarioJson())
-                .asNewRun()
-                .withOverrides(overrides, Path.of(""));
+        Scenario parent =
+                Scenario.parseJson(getInputs(parentRunId).segments().getLast().scenarioJson());
+        // An override of the whole [model] table inherits the parent's transmission_method too.
+        Scenario scenario = parent.asNewRun()
+                .withOverrides(overrides, Path.of(""))
+                .asForkOf(parent, tick)
+                .asNewRun();
         return forkRun(requestId, parentRunId, tick, scenario, labels.withSource(new ScenarioSource("", overrides)));
     }
 

@@ -173,6 +173,6 @@ class EpidemicRulesTest extends ModelTestBase {
     }
 
     private static Scenario convertToStored(Scenario scenario) {
-        return Scenario.parseJson(scenario.toJson().replaceFirst("\"format_version\":\\d+", "\"format_version\":2"));
+        return ModelRun.convertToVersion(scenario, 2);
     }
 }

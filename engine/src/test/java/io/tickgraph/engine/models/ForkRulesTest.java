@@ -226,7 +226,7 @@ class ForkRulesTest extends ModelTestBase {
     }
 
     private static Scenario convertToThirdVersion(Scenario scenario) {
-        return Scenario.parseJson(scenario.toJson().replaceFirst("\"format_version\":[0-9]+", "\"format_version\":3"));
+        return ModelRun.convertToVersion(scenario, 3);
     }
 
     private List<ModelDefinition> loadFork(String parentOverrides, String forkOverrides) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InputTableTest extends ModelTestBase {
     private static final String MODEL = """
             name = "epidemic"
+            transmission_method = "per_tick" # New runs are compared with those of earlier releases.
             states = ["S", "I", "D"]
             start_date = 2021-03-01
             transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.05 }]
@@ -78,7 +79,7 @@ class InputTableTest extends ModelTestBase {
         assertRefused(graph, scenario, "line 2: the quoted field spans lines that could be rows");
         assertEquals(
                 computeDigests(graph, createSeriesScenario("", SERIES)),
-                computeDigests(graph, convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION)));
+                computeDigests(graph, ModelRun.convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION)));
     }
 
     /** The serial number of 2021-03-03 is 44258. */
@@ -97,7 +98,7 @@ class InputTableTest extends ModelTestBase {
         assertRefused(graph, scenario, "could be the date 2021-03-03");
         assertEquals(
                 10,
-                computeDigests(graph, convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION))
+                computeDigests(graph, ModelRun.convertToVersion(scenario, ScenarioHistory.FOURTH_VERSION))
                         .size());
     }
 
@@ -242,7 +243,7 @@ class InputTableTest extends ModelTestBase {
     @ValueSource(strings = {"age,qx~0,0~2,1", "age,n,qx~0,1,0~1,1,0~2,1,1"})
     void readsDeclaredMaximumAge(String lifeTable) throws IOException {
         Graph graph = createContactGraph();
-        Scenario stored = convertToVersion(
+        Scenario stored = ModelRun.convertToVersion(
                 createLifeTableScenario("", "age,qx,mx~0,0,~1,0,~2+,1,0.1"), ScenarioHistory.FOURTH_VERSION);
         assertEquals(computeDigests(graph, stored), computeDigests(graph, createLifeTableScenario("", lifeTable)));
     }
@@ -251,7 +252,7 @@ class InputTableTest extends ModelTestBase {
     void refusesForkThatInheritsMisreadOpenInterval() throws IOException {
         Graph graph = createContactGraph();
         String lifeTable = "age,qx,mx~0,0,~1,0,~2+,1,0.1";
-        Scenario stored = convertToVersion(createLifeTableScenario("", lifeTable), ScenarioHistory.FOURTH_VERSION);
+        Scenario stored = ModelRun.convertToVersion(createLifeTableScenario("", lifeTable), ScenarioHistory.FOURTH_VERSION);
         Function<String, Executable> loadFork = forkTable -> () -> ModelLoader.loadModel(
                 createLifeTableScenario("", forkTable).asForkOf(stored, 5), graph.getManifest(), new byte[0]);
         var error = assertThrows(InvalidInputException.class, loadFork.apply(lifeTable));
@@ -295,12 +296,6 @@ class InputTableTest extends ModelTestBase {
 
     /** Returns {@code scenario} as release 0.2.0 stored it. */
     private static Scenario convertToStored(Scenario scenario) {
-        return convertToVersion(scenario, ScenarioHistory.SECOND_VERSION);
-    }
-
-    private static Scenario convertToVersion(Scenario scenario, int version) {
-        String json = scenario.toJson().replaceFirst("\"format_version\": ?[0-9]+", "\"format_version\":" + version);
-        assertNotEquals(scenario.toJson(), json);
-        return Scenario.parseJson(json);
+        return ModelRun.convertToVersion(scenario, ScenarioHistory.SECOND_VERSION);
     }
 }

@@ -20,6 +20,9 @@ class ModelForkTest extends ModelTestBase {
     private static final int LAST_TICK = 40;
     private static final String AUDIT = "name = 'signal-audit'\nstride = 50\nrelay_permille = 60";
 
+    /** For the fork rules that only this method has. {@link EventMethodTest} checks those of the default method. */
+    private static final String PER_TICK = "transmission_method = 'per_tick'\n";
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             `` | ``
@@ -46,7 +49,7 @@ class ModelForkTest extends ModelTestBase {
     @Test
     void schedulesTransitionThatForkAddsToTerminalState() throws IOException {
         Graph graph = createGraph(100, List.of());
-        String model = "name = 'epidemic'\nstates = ['R', 'S']";
+        String model = PER_TICK + "name = 'epidemic'\nstates = ['R', 'S']";
         String waning = "transitions=[{from='R', to='S', dwell={distribution='fixed', ticks=5}}]";
         List<Long> expected = ModelRun.runModel(graph, LAST_TICK, model, waning, "transitions.0.dwell.ticks=20")
                 .listDigests();
@@ -84,7 +87,7 @@ class ModelForkTest extends ModelTestBase {
 
         var error = assertThrows(
                 InvalidInputException.class,
-                () -> computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+                () -> computeForkDigests(graph, PER_TICK + InterventionTest.SEIRS, parentOverride, forkOverride));
         assertTrue(error.toString().contains(expectedMessage), error.toString());
     }
 
@@ -92,7 +95,7 @@ class ModelForkTest extends ModelTestBase {
     void requiresDoseRecordToAddWaningDuringVaccination() throws IOException {
         Graph graph = createGraph(100, List.of());
         String model =
-                "name='epidemic'\nstates=['S', 'V']\ninterventions=[{type='vaccination', from='S', to='V', count=9}]";
+                PER_TICK + "name='epidemic'\nstates=['S', 'V']\ninterventions=[{type='vaccination', from='S', to='V', count=9}]";
         String waning = "transitions=[{from='V', to='S', dwell={distribution='fixed', ticks=5}}]";
         String record = "interventions.0.repeat=false";
 
@@ -152,13 +155,14 @@ class ModelForkTest extends ModelTestBase {
     void appliesChangedFactorLikeWeightScale(String parentOverride, String forkOverride, String scale)
             throws IOException {
         Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
-        List<Long> expected =
-                computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, "weight_scale=" + scale);
-        assertNotEquals(
-                computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, "")
-                        .get(FORK_TICK + 1),
-                expected.get(FORK_TICK + 1));
-        assertEquals(expected, computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+        for (String model : List.of(PER_TICK + InterventionTest.SEIRS, InterventionTest.SEIRS)) {
+            int firstChangedTick = FORK_TICK + (model.startsWith(PER_TICK) ? 1 : 2);
+            List<Long> expected = computeForkDigests(graph, model, parentOverride, "weight_scale=" + scale);
+            assertNotEquals(
+                    computeForkDigests(graph, model, parentOverride, "").get(firstChangedTick),
+                    expected.get(firstChangedTick));
+            assertEquals(expected, computeForkDigests(graph, model, parentOverride, forkOverride), model);
+        }
     }
 
     @Test

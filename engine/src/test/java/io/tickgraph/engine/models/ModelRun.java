@@ -43,6 +43,13 @@ final class ModelRun implements OutputSink {
                         .toList());
     }
 
+    /** Returns {@code scenario} as a release with the format {@code version} stored it, which named no method. */
+    static Scenario convertToVersion(Scenario scenario, int version) {
+        return Scenario.parseJson(scenario.toJson()
+                .replaceFirst("\"format_version\":[0-9]+", "\"format_version\":" + version)
+                .replaceAll(",\"transmission_method\":\"[a-z_]+\"", ""));
+    }
+
     static ModelRun runModel(Graph graph, int tickCount, String model, String... overrides) {
         return runScenario(graph, createScenario(tickCount, model, overrides));
     }

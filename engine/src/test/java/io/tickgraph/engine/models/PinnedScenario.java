@@ -24,7 +24,7 @@ record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<Stri
 
     List<Scenario> parseAsNewRuns() {
         return OutputRecorder.resolveLineage(
-                lineage.stream().map(Scenario::parseToml).toList());
+                lineage.stream().map(Scenario::parseToml).map(ReleaseDigestsTest::selectPerTickMethod).toList());
     }
 
     List<Scenario> parseAsStoredRuns() {

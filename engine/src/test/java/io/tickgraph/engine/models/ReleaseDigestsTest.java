@@ -36,7 +36,7 @@ class ReleaseDigestsTest extends ModelTestBase {
             throws IOException {
         Graph graph = generateRegionalGraph(10_000, weighted);
         Scenario scenario =
-                Scenario.readFile(ExamplesTest.EXAMPLES.resolve(name + ".toml"), List.of("ticks=" + tickCount));
+                selectPerTickMethod(Scenario.readFile(ExamplesTest.EXAMPLES.resolve(name + ".toml"), List.of("ticks=" + tickCount)));
         if (name.equals("wavefront")) {
             // The release's example had 'from' in place of 'among', which only a stored run may have.
             scenario = Scenario.parseJson(scenario.formatInputs().replace("\"among\"", "\"from\""));
@@ -53,6 +53,13 @@ class ReleaseDigestsTest extends ModelTestBase {
                 assertEquals(digests.get(tick), run.executeNextTick().digest(), "tick=" + tick);
             }
         }
+    }
+
+    /** Returns an epidemic with the method of the releases, and any other scenario unchanged. */
+    static Scenario selectPerTickMethod(Scenario scenario) {
+        return scenario.toJson().contains("transmission_method")
+                ? scenario.withOverrides(List.of("model.transmission_method=per_tick"))
+                : scenario;
     }
 
     static String formatSum(List<Long> digests) {

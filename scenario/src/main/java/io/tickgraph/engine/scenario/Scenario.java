@@ -36,6 +36,10 @@ public final class Scenario {
     private static final Path WORKING_DIRECTORY = Path.of("");
 
     private final Node.Table root;
+
+    /** {@link #root} with the default {@code transmission_method}, which a fork replaces with its parent's. */
+    private final Node.Table resolvedRoot;
+
     private final StoredHistory history;
     private final List<String> inlinedPaths;
     private final byte[] modelJar;
@@ -51,6 +55,8 @@ public final class Scenario {
         this.root = root;
         this.inlinedPaths = inlinedPaths;
         this.modelJar = modelJar;
+        // The JSON and model hash of a run of an earlier release must stay as they were stored.
+        resolvedRoot = history.version() > ScenarioHistory.FOURTH_VERSION ? DefaultMethod.addMethod(root, history) : root;
         checkTopLevelKeys(root);
         var settings = new TrackedParameter(root);
         seed = settings.get("seed").asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, 0);
@@ -65,7 +71,7 @@ public final class Scenario {
         if (settings.get("model").getKind() != Parameter.Kind.TABLE) {
             throw settings.get("model").createError("expected a [model] table with 'name' or 'jar'");
         }
-        json = formatJson(history, verifyMode);
+        json = formatJson(resolvedRoot, history, verifyMode);
     }
 
     /** Reads a TOML file. Its paths are relative to its directory; those in overrides, to the working directory. */
@@ -133,29 +139,31 @@ public final class Scenario {
         return json;
     }
 
-    /** Returns text that identifies the user's inputs. It is independent of the history, and equal in all releases. */
+    /** Returns the inputs that all releases have, which exclude the history and {@code transmission_method}. */
     public String formatInputs() {
         // "sampled" was the default for a jar too, and a repeated command must still find the run that it started.
         return formatJson(
+                DefaultMethod.removeMethod(root),
                 new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()),
                 getVerificationPolicy().requiresTwoMachines() ? verifyMode : "sampled");
     }
 
-    /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
+    /** Returns this scenario for a run from tick 0, with the method, but not the history, of the run that it was read from. */
     public Scenario asNewRun() {
         // Earlier format versions stored their default, "sampled", which therefore is not a choice of the user.
         boolean hasOldDefault = history.version() < (hasModelJar() ? FIRST_REPLAY_VERSION : FIRST_STANDBY_VERSION)
                 && !getVerificationPolicy().requiresTwoMachines();
         // An override may replace a built-in model with a jar or the reverse, and each has its own default.
         boolean hasDefault = hasOldDefault || verifyMode.equals(getDefaultVerifyMode(hasModelJar()));
+        Node.Table newRoot = DefaultMethod.addMethod(root, history);
         return new Scenario(
-                hasDefault ? root.withoutEntry("verify") : root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
+                hasDefault ? newRoot.withoutEntry("verify") : newRoot, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
     }
 
     /** Returns this scenario for a fork that continues after {@code tick}, which ran under {@code parent}. */
     public Scenario asForkOf(Scenario parent, int tick) {
         return new Scenario(
-                root, inlinedPaths, modelJar, parent.history.createFork(history.version(), parent.root, tick));
+                root, inlinedPaths, modelJar, parent.history.createFork(history.version(), parent.resolvedRoot, tick));
     }
 
     /** Restores the jar that {@link #toJson} omits. {@link ModelLoader} checks its hash. */
@@ -235,7 +243,7 @@ public final class Scenario {
 
     /** Returns the SHA-256 of the canonical {@code [model]} table, which covers the parameters and the jar. */
     public String computeModelHash() {
-        Node model = Objects.requireNonNull(root.entries().get("model"));
+        Node model = Objects.requireNonNull(resolvedRoot.entries().get("model"));
         return ScenarioFiles.computeSha256(JsonNodes.formatJson(model).getBytes(StandardCharsets.UTF_8));
     }
 
@@ -245,7 +253,7 @@ public final class Scenario {
     }
 
     TrackedParameter createModelParameters() {
-        return TrackedParameter.createModelTable(root, history.createView());
+        return TrackedParameter.createModelTable(resolvedRoot, history.createView());
     }
 
     /**
@@ -345,9 +353,9 @@ public final class Scenario {
         return value;
     }
 
-    private String formatJson(StoredHistory storedHistory, String storedVerifyMode) {
+    private String formatJson(Node.Table storedRoot, StoredHistory storedHistory, String storedVerifyMode) {
         String text = JsonNodes.formatJson(storedHistory
-                .writeHistory(root)
+                .writeHistory(storedRoot)
                 .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
                 .withEntry("seed", createNode(seed))
                 .withEntry("ticks", createNode((long) tickCount))
