@@ -38,8 +38,7 @@ public final class EpidemicModel implements Model {
         VertexProgram program = declareProgram(configuration, episodes, testing);
         EffectChecks.checkScenario(configuration);
         ForkRules.checkFork(stage);
-        ExpectedTraffic.declareTraffic(
-                builder, stage, stage.model().get("demography").isPresent());
+        ExpectedTraffic.declareTraffic(builder, stage, program);
         return program;
     }
 

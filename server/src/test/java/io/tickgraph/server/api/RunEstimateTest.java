@@ -61,6 +61,9 @@ class RunEstimateTest {
                 DENSE + "stride = 100\nrelay_permille = 30",
                 OUTBREAK,
                 ENDEMIC,
+                "transmission_method = 'per_tick'\n" + OUTBREAK,
+                "transmission_method = 'per_tick'\n" + ENDEMIC,
+                "outputs.transitions = true\n" + ENDEMIC,
                 "name = 'wcc'",
                 "name = 'pagerank'\niterations = 20"
             })
