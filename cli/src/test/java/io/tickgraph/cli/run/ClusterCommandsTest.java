@@ -246,8 +246,9 @@ class ClusterCommandsTest {
                 completedRun + " --tick 10 --set ticks=50 --set model.transmissions.0.probability=0.03", "changed");
         List<String> parentRows = Files.readAllLines(directory.resolve("expected/ticks.csv"));
         List<String> forkRows = Files.readAllLines(directory.resolve("changed/ticks.csv"));
-        assertEquals(parentRows.subList(0, 12), forkRows.subList(0, 12));
-        assertNotEquals(parentRows.get(12), forkRows.get(12));
+        // The rate acts on the attempts of tick 11, and so on the infections of tick 12. Row 0 is the header.
+        assertEquals(parentRows.subList(0, 13), forkRows.subList(0, 13));
+        assertNotEquals(parentRows.get(13), forkRows.get(13));
         assertTrue(
                 cli.assertSuccess("verify " + fork + " --graph graph" + CLUSTER).contains("0..50"));
     }

@@ -252,7 +252,8 @@ class InputTableTest extends ModelTestBase {
     void refusesForkThatInheritsMisreadOpenInterval() throws IOException {
         Graph graph = createContactGraph();
         String lifeTable = "age,qx,mx~0,0,~1,0,~2+,1,0.1";
-        Scenario stored = ModelRun.convertToVersion(createLifeTableScenario("", lifeTable), ScenarioHistory.FOURTH_VERSION);
+        Scenario stored =
+                ModelRun.convertToVersion(createLifeTableScenario("", lifeTable), ScenarioHistory.FOURTH_VERSION);
         Function<String, Executable> loadFork = forkTable -> () -> ModelLoader.loadModel(
                 createLifeTableScenario("", forkTable).asForkOf(stored, 5), graph.getManifest(), new byte[0]);
         var error = assertThrows(InvalidInputException.class, loadFork.apply(lifeTable));

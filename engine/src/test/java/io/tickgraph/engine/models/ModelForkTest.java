@@ -94,8 +94,8 @@ class ModelForkTest extends ModelTestBase {
     @Test
     void requiresDoseRecordToAddWaningDuringVaccination() throws IOException {
         Graph graph = createGraph(100, List.of());
-        String model =
-                PER_TICK + "name='epidemic'\nstates=['S', 'V']\ninterventions=[{type='vaccination', from='S', to='V', count=9}]";
+        String model = PER_TICK
+                + "name='epidemic'\nstates=['S', 'V']\ninterventions=[{type='vaccination', from='S', to='V', count=9}]";
         String waning = "transitions=[{from='V', to='S', dwell={distribution='fixed', ticks=5}}]";
         String record = "interventions.0.repeat=false";
 

@@ -23,8 +23,10 @@ record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<Stri
     private static final int RESTORE_INTERVAL_TICKS = 7;
 
     List<Scenario> parseAsNewRuns() {
-        return OutputRecorder.resolveLineage(
-                lineage.stream().map(Scenario::parseToml).map(ReleaseDigestsTest::selectPerTickMethod).toList());
+        return OutputRecorder.resolveLineage(lineage.stream()
+                .map(Scenario::parseToml)
+                .map(ReleaseDigestsTest::selectPerTickMethod)
+                .toList());
     }
 
     List<Scenario> parseAsStoredRuns() {

@@ -35,8 +35,8 @@ class ReleaseDigestsTest extends ModelTestBase {
     void reproducesReleaseOnBothEngines(String name, boolean weighted, int tickCount, String expectedSum)
             throws IOException {
         Graph graph = generateRegionalGraph(10_000, weighted);
-        Scenario scenario =
-                selectPerTickMethod(Scenario.readFile(ExamplesTest.EXAMPLES.resolve(name + ".toml"), List.of("ticks=" + tickCount)));
+        Scenario scenario = selectPerTickMethod(
+                Scenario.readFile(ExamplesTest.EXAMPLES.resolve(name + ".toml"), List.of("ticks=" + tickCount)));
         if (name.equals("wavefront")) {
             // The release's example had 'from' in place of 'among', which only a stored run may have.
             scenario = Scenario.parseJson(scenario.formatInputs().replace("\"among\"", "\"from\""));

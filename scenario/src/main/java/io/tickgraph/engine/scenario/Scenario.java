@@ -56,7 +56,8 @@ public final class Scenario {
         this.inlinedPaths = inlinedPaths;
         this.modelJar = modelJar;
         // The JSON and model hash of a run of an earlier release must stay as they were stored.
-        resolvedRoot = history.version() > ScenarioHistory.FOURTH_VERSION ? DefaultMethod.addMethod(root, history) : root;
+        resolvedRoot =
+                history.version() > ScenarioHistory.FOURTH_VERSION ? DefaultMethod.addMethod(root, history) : root;
         checkTopLevelKeys(root);
         var settings = new TrackedParameter(root);
         seed = settings.get("seed").asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, 0);
