@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
@@ -57,7 +58,9 @@ final class CounterGroups {
     /** Passes the encoded fields of the rows of {@code file}, and of a row of zeros for each tick and group that it lacks. */
     void readCompletedRows(Path file, CounterLayout layout, IOConsumer<List<String>> consumer) throws IOException {
         if (sortedGroups.size() < groups.size()) {
-            sortedGroups = groups.stream().sorted(createComparator()).toList();
+            sortedGroups = groups.stream()
+                    .sorted(createComparator(groupBy, CsvWriter::encodeText))
+                    .toList();
         }
         try (Stream<List<String>> stream = ResultRows.openRows(file)) {
             Iterator<List<String>> rows = stream.iterator();
@@ -115,22 +118,23 @@ final class CounterGroups {
         return groupBy.get(column).type() == ValueType.CATEGORY;
     }
 
-    /** Returns the order of a run's file: by integer value or by the index of the label. */
-    private Comparator<List<String>> createComparator() {
-        return IntStream.range(0, groupBy.size())
-                .mapToObj(column ->
-                        Comparator.comparing((List<String> group) -> group.get(column), createFieldComparator(column)))
+    /** Returns the order of a run's file: by integer value or by the index of the label, which {@code encodeLabel} maps to its field. */
+    static Comparator<List<String>> createComparator(
+            List<VertexAttribute> columns, Function<String, String> encodeLabel) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(column -> Comparator.comparing(
+                        (List<String> group) -> group.get(column),
+                        createFieldComparator(columns.get(column), encodeLabel)))
                 .reduce((_, _) -> 0, Comparator::thenComparing);
     }
 
-    private Comparator<String> createFieldComparator(int column) {
-        if (!isCategory(column)) {
+    private static Comparator<String> createFieldComparator(
+            VertexAttribute column, Function<String, String> encodeLabel) {
+        if (column.type() != ValueType.CATEGORY) {
             return Comparator.comparingLong(Long::parseLong);
         }
         var indexesByField = new HashMap<String, Integer>();
-        groupBy.get(column)
-                .labels()
-                .forEach(label -> indexesByField.putIfAbsent(CsvWriter.encodeText(label), indexesByField.size()));
+        column.labels().forEach(label -> indexesByField.putIfAbsent(encodeLabel.apply(label), indexesByField.size()));
         // Labels that depend on the seed come last.
         return Comparator.comparingInt((String field) -> indexesByField.getOrDefault(field, Integer.MAX_VALUE))
                 .thenComparing(Comparator.naturalOrder());

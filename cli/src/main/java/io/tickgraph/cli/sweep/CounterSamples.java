@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates one counter of one variant. Its size does not grow with the number of ticks. */
 final class CounterSamples {
     private final boolean isGauge;
+    private final int replicateCount;
     private final int[] plottedTicks;
     private final double[][] valuesByPoint;
     private final double[] totals;
@@ -19,30 +20,33 @@ final class CounterSamples {
     private final double[] peakTicks;
     private final boolean[] isAlwaysZero;
 
-    CounterSamples(boolean isGauge, int replicateCount, int[] plottedTicks) {
+    /** Each {@code replicateCount} consecutive runs have the same parameter sample. */
+    CounterSamples(boolean isGauge, int runCount, int replicateCount, int[] plottedTicks) {
+        this.replicateCount = replicateCount;
         this.isGauge = isGauge;
         this.plottedTicks = plottedTicks;
-        valuesByPoint = new double[plottedTicks.length][replicateCount];
-        totals = new double[replicateCount];
-        finalValues = new double[replicateCount];
-        peaks = new double[replicateCount];
-        peakTicks = new double[replicateCount];
-        isAlwaysZero = new boolean[replicateCount];
+        valuesByPoint = new double[plottedTicks.length][runCount];
+        totals = new double[runCount];
+        finalValues = new double[runCount];
+        peaks = new double[runCount];
+        peakTicks = new double[runCount];
+        isAlwaysZero = new boolean[runCount];
         Arrays.fill(isAlwaysZero, true);
+        Arrays.fill(peaks, Double.NEGATIVE_INFINITY);
     }
 
-    /** The ticks of a replicate must arrive in ascending order from 0. */
-    void addValue(int replicate, int tick, double value) {
-        totals[replicate] += value;
-        finalValues[replicate] = value;
-        isAlwaysZero[replicate] &= value == 0;
-        if (tick == 0 || value > peaks[replicate]) {
-            peaks[replicate] = value;
-            peakTicks[replicate] = tick;
+    /** The ticks of a run must arrive in ascending order. */
+    void addValue(int run, int tick, double value) {
+        totals[run] += value;
+        finalValues[run] = value;
+        isAlwaysZero[run] &= value == 0;
+        if (value > peaks[run]) {
+            peaks[run] = value;
+            peakTicks[run] = tick;
         }
         int point = Arrays.binarySearch(plottedTicks, tick);
         if (point >= 0) {
-            valuesByPoint[point][replicate] = value;
+            valuesByPoint[point][run] = value;
         }
     }
 
@@ -67,21 +71,35 @@ final class CounterSamples {
     private CounterSummary.OutcomeSummary summarizeOutcome(Outcome outcome, @Nullable CounterSamples baseline) {
         double[] sample = getSample(outcome);
         double[] definedValues = removeUndefined(sample);
+        double[] differences =
+                baseline == null ? new double[0] : MathArrays.ebeSubtract(sample, baseline.getSample(outcome));
         return new CounterSummary.OutcomeSummary(
                 outcome,
                 definedValues.length,
-                Arrays.stream(definedValues).average().orElse(Double.NaN),
+                computeMean(definedValues),
                 Statistics.computeQuantiles(definedValues),
-                Optional.ofNullable(baseline)
-                        .map(other -> Statistics.estimateMean(
-                                removeUndefined(MathArrays.ebeSubtract(sample, other.getSample(outcome))))));
+                Optional.ofNullable(baseline).map(_ -> Statistics.estimateMean(selectIndependentValues(differences))),
+                Statistics.computeQuantiles(removeUndefined(differences)));
+    }
+
+    /** The replicates of one of several samples are correlated, so they count as their mean. */
+    private double[] selectIndependentValues(double[] values) {
+        int blockLength = values.length > replicateCount ? replicateCount : 1;
+        return removeUndefined(IntStream.range(0, values.length / blockLength)
+                .mapToDouble(block -> computeMean(
+                        removeUndefined(Arrays.copyOfRange(values, block * blockLength, (block + 1) * blockLength))))
+                .toArray());
+    }
+
+    private static double computeMean(double[] values) {
+        return Arrays.stream(values).average().orElse(Double.NaN);
     }
 
     private static double[] removeUndefined(double[] sample) {
         return Arrays.stream(sample).filter(value -> !Double.isNaN(value)).toArray();
     }
 
-    /** Returns NaN for a replicate that does not have the outcome. */
+    /** Returns NaN for a run that does not have the outcome. */
     private double[] getSample(Outcome outcome) {
         return switch (outcome) {
             case TOTAL -> totals;
@@ -89,7 +107,7 @@ final class CounterSamples {
             case PEAK -> peaks;
             case PEAK_TICK ->
                 IntStream.range(0, peakTicks.length)
-                        .mapToDouble(replicate -> isAlwaysZero[replicate] ? Double.NaN : peakTicks[replicate])
+                        .mapToDouble(run -> isAlwaysZero[run] ? Double.NaN : peakTicks[run])
                         .toArray();
         };
     }

@@ -9,14 +9,6 @@ import java.util.stream.Collectors;
 final class ReportText {
     private ReportText() {}
 
-    /** Escapes element content for HTML and XML. User text never appears in an attribute. */
-    static String escapeMarkup(String text) {
-        return text.replace("&", "&amp;")
-                .replace("<", "&lt;")
-                .replace(">", "&gt;")
-                .replaceAll("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]", " ");
-    }
-
     static String formatLabel(Sweep.Variant variant) {
         return appendGridValues(variant.name(), variant.gridValues());
     }

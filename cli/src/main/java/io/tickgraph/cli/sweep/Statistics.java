@@ -1,15 +1,13 @@
 package io.tickgraph.cli.sweep;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.TDistribution;
 import org.apache.commons.math3.stat.StatUtils;
 import org.apache.commons.math3.stat.descriptive.rank.Percentile;
 
 /** Statistics of a sample that has one value per replicate. */
-final class Statistics {
-    /** The percentiles that {@link #computeQuantiles} returns. */
-    static final int[] PERCENTILES = {5, 25, 50, 75, 95};
+public final class Statistics {
+    private static final double[] LEVELS = {0.05, 0.25, 0.5, 0.75, 0.95};
 
     private Statistics() {}
 
@@ -25,10 +23,17 @@ final class Statistics {
         return new MeanEstimate(mean, mean - margin, mean + margin);
     }
 
+    /** Returns the 5%, 25%, 50%, 75% and 95% quantiles. */
+    public static double[] computeQuantiles(double[] sample) {
+        return computeQuantiles(sample, LEVELS);
+    }
+
     /** Interpolates linearly, as R and NumPy do by default. The quantiles of an empty sample are NaN. */
-    static double[] computeQuantiles(double[] sample) {
+    static double[] computeQuantiles(double[] sample, double[] levels) {
         Percentile estimator = new Percentile().withEstimationType(Percentile.EstimationType.R_7);
         estimator.setData(sample);
-        return IntStream.of(PERCENTILES).mapToDouble(estimator::evaluate).toArray();
+        return Arrays.stream(levels)
+                .map(level -> level == 0 ? StatUtils.min(sample) : estimator.evaluate(100 * level))
+                .toArray();
     }
 }

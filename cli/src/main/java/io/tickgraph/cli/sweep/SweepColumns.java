@@ -2,11 +2,15 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter.Kind;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.engine.results.CsvWriter;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import io.tickgraph.engine.scenario.Sweep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -47,12 +51,57 @@ final class SweepColumns {
         return columns;
     }
 
-    static List<TableColumn> listSummaryColumns(Sweep sweep) {
+    /** A column of {@code groupColumns} that has the name of another column gets the suffix {@code _1}. */
+    static List<TableColumn> listSummaryColumns(Sweep sweep, List<VertexAttribute> groupColumns) {
         List<TableColumn> columns = listVariantKeyColumns(sweep);
+        columns.removeIf(column -> sweep.outputs().pooledKeys().contains(column.name()));
+        int keyCount = columns.size();
         Stream.of("counter", "outcome").forEach(name -> columns.add(new TableColumn(name, SqlType.VARCHAR)));
-        Stream.of("mean", "q05", "q25", "median", "q75", "q95", "difference", "difference_low", "difference_high")
+        Stream.concat(
+                        Stream.of(
+                                "mean",
+                                "q05",
+                                "q25",
+                                "median",
+                                "q75",
+                                "q95",
+                                "difference",
+                                "difference_low",
+                                "difference_high"),
+                        sweep.isPooled() ? Stream.of("difference_q05", "difference_q95") : Stream.empty())
                 .forEach(name -> columns.add(new TableColumn(name, SqlType.DOUBLE).toNullable()));
+        List<String> usedNames = TableColumn.listNames(columns);
+        columns.addAll(
+                keyCount,
+                groupColumns.stream()
+                        .map(column -> new TableColumn(
+                                column.name() + (usedNames.contains(column.name()) ? "_1" : ""),
+                                column.type() == ValueType.CATEGORY ? SqlType.VARCHAR : SqlType.BIGINT))
+                        .toList());
         return columns;
+    }
+
+    /** Returns the fields that identify a variant in the tables of runs. */
+    static String encodeRunKey(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
+        return encodeKeyFields(sweep.gridKinds().keySet().stream(), group.gridValues(), variant);
+    }
+
+    static String encodeSummaryKey(Sweep sweep, RunPool pool, Sweep.Variant variant) {
+        return encodeKeyFields(
+                sweep.gridKinds().keySet().stream()
+                        .filter(key -> !sweep.outputs().pooledKeys().contains(key)),
+                pool.gridValues(),
+                variant);
+    }
+
+    /** A key of another scenario's grid gives an empty field. */
+    private static String encodeKeyFields(Stream<String> keys, Map<String, String> groupValues, Sweep.Variant variant) {
+        var fields = new StringBuilder(CsvWriter.encodeText(variant.name()));
+        keys.forEach(key -> {
+            String value = variant.gridValues().getOrDefault(key, groupValues.get(key));
+            fields.append(',').append(value == null ? "" : CsvWriter.encodeText(value));
+        });
+        return fields.toString();
     }
 
     private static void appendDateColumn(List<TableColumn> columns, SweepModels models) {

@@ -28,6 +28,8 @@ final class SweepDirectory {
         this.output = output;
         this.title = title;
         newFileNames.add(RUN_IDS_FILE_NAME);
+        models.getHubTable().ifPresent(_ -> newFileNames.add(HubTable.FILE_NAME));
+        models.getBreakdownTable().ifPresent(_ -> newFileNames.add(BreakdownTable.FILE_NAME));
         models.listTableFileNames().stream()
                 .filter(name -> name.endsWith(".csv"))
                 .forEach(name -> newFileNames.add(MergedTables.FILE_PREFIX + name));

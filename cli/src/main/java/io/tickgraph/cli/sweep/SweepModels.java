@@ -24,13 +24,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The configured models of a sweep's first replicate. Loading them finds invalid input before any run starts. */
-public final class SweepModels {
+final class SweepModels {
     private static final int DEFAULT_REPORT_COUNTER_COUNT = 24;
 
     /** Bounds the search for a tick at which a fork at a threshold is valid. */
@@ -41,6 +42,8 @@ public final class SweepModels {
     private final Map<VariantKey, ModelDefinition> modelsByVariant = new HashMap<>();
     private final Set<String> counterNames = new LinkedHashSet<>();
     private List<String> reportCounterNames = List.of();
+    private Optional<HubTable> hubTable = Optional.empty();
+    private Optional<BreakdownTable> breakdownTable = Optional.empty();
 
     private record VariantKey(String parentJson, String variantJson) {
         VariantKey(Sweep.Group group, Sweep.Variant variant) {
@@ -76,7 +79,20 @@ public final class SweepModels {
                         .map(Parameter::asString)
                         .distinct()
                         .toList();
+        RunPool.listPools(sweep).forEach(pool -> pool.checkComparable(sweep, models));
+        models.hubTable = sweep.outputs().hub().map(settings -> new HubTable(settings, sweep, models));
+        if (!sweep.outputs().reportBy().isEmpty()) {
+            models.breakdownTable = Optional.of(new BreakdownTable(sweep, models));
+        }
         return models;
+    }
+
+    Optional<HubTable> getHubTable() {
+        return hubTable;
+    }
+
+    Optional<BreakdownTable> getBreakdownTable() {
+        return breakdownTable;
     }
 
     static List<String> listNames(List<Counter> counters) {
@@ -113,6 +129,17 @@ public final class SweepModels {
 
     List<CounterTable> getCounterTables(Sweep.Group group, Sweep.Variant variant) {
         return getModel(group, variant).counterTables();
+    }
+
+    /** Omits a table that a fork adds, which lacks the earlier ticks. */
+    CounterSeries.Source describeCounters(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
+        return new CounterSeries.Source(
+                getCounters(group, variant),
+                getCounterTables(group, variant).stream()
+                        .filter(table -> sweep.forkRule().isEmpty()
+                                || listCounterTableNames(group.parent()).contains(table.name()))
+                        .toList(),
+                variant.scenario().getFinalTick());
     }
 
     /** Returns the names of the counter tables of a forked parent's scenario. */

@@ -1,23 +1,20 @@
 package io.tickgraph.cli.sweep;
 
-import static io.tickgraph.cli.sweep.ReportText.escapeMarkup;
+import static io.tickgraph.cli.report.HtmlReport.escapeMarkup;
 import static io.tickgraph.cli.sweep.ReportText.formatGridValues;
 import static io.tickgraph.cli.sweep.ReportText.formatLabel;
 import static io.tickgraph.cli.sweep.ReportText.formatNumber;
 import static io.tickgraph.cli.sweep.ReportText.formatRange;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.api.TickCalendar;
-import io.tickgraph.engine.results.BuildInfo;
-import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.cli.report.BandChart;
+import io.tickgraph.cli.report.HtmlReport;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
@@ -25,10 +22,9 @@ import java.util.Objects;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Writes {@code report.html}: one file without scripts or external resources. Single use. */
+/** Writes a sweep's {@code report.html}. Single use. */
 final class SweepReport {
     private static final int MIN_POINTS_PER_CURVE = 100;
     private static final int MAX_POINTS_PER_CURVE = 800;
@@ -41,10 +37,10 @@ final class SweepReport {
     /** The number of variants beside the baseline in one chart. */
     private static final int VARIANTS_PER_CHART = BandChart.COLORS.size() - 1;
 
-    private final StringBuilder html = new StringBuilder();
+    private final HtmlReport html;
     private final Sweep sweep;
     private final SweepModels models;
-    private int figureCount;
+    private final int poolRunCount;
 
     private record Row(
             String label,
@@ -52,14 +48,22 @@ final class SweepReport {
             CounterSummary summary,
             @Nullable TickCalendar calendar) {}
 
-    SweepReport(Sweep sweep, SweepModels models) {
+    SweepReport(Sweep sweep, SweepModels models, String title) throws IOException {
+        html = new HtmlReport(title);
+        poolRunCount = sweep.replicateCount()
+                * RunPool.listPools(sweep).getFirst().groupIndexes().size();
         this.sweep = sweep;
         this.models = models;
     }
 
     /** Returns the distance between plotted ticks; 0 if the sweep has too many curves to plot. */
     static int selectTickStride(Sweep sweep, int counterCount) {
-        long curveCount = Math.max(1, (long) counterCount * sweep.countRuns() / sweep.replicateCount());
+        long curveCount = Math.max(
+                1,
+                counterCount
+                        * RunPool.listPools(sweep).stream()
+                                .mapToLong(pool -> pool.getVariants().size())
+                                .sum());
         if (curveCount > MAX_CURVE_COUNT) {
             return 0;
         }
@@ -93,76 +97,103 @@ final class SweepReport {
                 .summaryStatistics();
     }
 
-    void writeReport(Path path, String title, GraphManifest graph, List<GroupSummary> groups) throws IOException {
-        html.append("""
-                <!DOCTYPE html>
-                <html lang="en"><head><meta charset="utf-8">
-                <meta name="viewport" content="width=device-width, initial-scale=1">
-                <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-                """);
-        appendElement("title", title);
-        html.append("<style>\n" + IOUtils.resourceToString("/io/tickgraph/cli/sweep/report.css", UTF_8)
-                + "</style></head><body>\n");
-        appendElement("h1", title);
+    void writeReport(Path path, List<GroupSummary> groups, List<BreakdownTable.Breakdown> breakdowns)
+            throws IOException {
         models.getReportCounterNames().stream()
                 .findFirst()
-                .ifPresent(counterName -> html.append(MainEffectTable.formatTable(counterName, groups)));
-        appendIntroduction(graph);
+                .ifPresent(counterName ->
+                        html.appendMarkup(new MainEffectTable(sweep.isPooled()).formatSection(counterName, groups)));
+        appendIntroduction(models.getGraph());
         groups.forEach(this::appendGroup);
-        appendElement("footer", "tickgraph " + BuildInfo.readProductVersion() + ", graph " + graph.contentHash());
-        html.append("</body></html>\n");
-        try (var file = new PendingFile(path)) {
-            Files.writeString(file.getPartialPath(), html);
-            file.commitFile();
+        breakdowns.forEach(this::appendBreakdown);
+        html.writeFile(path, models.getGraph().contentHash());
+    }
+
+    private void appendBreakdown(BreakdownTable.Breakdown breakdown) {
+        RunPool pool = breakdown.pool();
+        html.appendElement("h2", ReportText.appendGridValues(breakdown.counterName() + " by group", pool.gridValues()));
+        if (breakdown.summariesByGroup().size() > BreakdownTable.MAX_CHART_COUNT) {
+            html.appendElement(
+                    "p",
+                    BreakdownTable.FILE_NAME + " has the "
+                            + breakdown.summariesByGroup().size() + " groups.");
+            return;
         }
+        html.appendMarkup("<section>" + new MainEffectTable(sweep.isPooled()).formatBreakdown(breakdown)
+                + "<div class=\"charts\">");
+        for (int first = 0;
+                first < pool.getVariants().size() && breakdown.plottedTicks().length > 0;
+                first += BandChart.COLORS.size()) {
+            int firstVariant = first;
+            breakdown
+                    .summariesByGroup()
+                    .forEach((group, summaries) -> html.appendFigure(BandChart.drawChart(
+                            breakdown.counterName() + ", " + group,
+                            "value of " + breakdown.counterName() + " per period",
+                            breakdown.plottedTicks(),
+                            findCommonCalendar(pool),
+                            IntStream.range(
+                                            firstVariant,
+                                            Math.min(summaries.size(), firstVariant + BandChart.COLORS.size()))
+                                    .mapToObj(index -> new BandChart.Series(
+                                            formatLabel(pool.getVariants().get(index)),
+                                            index - firstVariant,
+                                            summaries.get(index).curve()))
+                                    .toList())));
+        }
+        html.appendMarkup("</div></section>\n");
     }
 
     private void appendIntroduction(GraphManifest graph) {
         IntSummaryStatistics finalTicks = summarizeFinalTicks(sweep);
         int stride = selectTickStride(sweep, models.getReportCounterNames().size());
         Scenario scenario = sweep.groups().getFirst().parent();
-        appendElement(
+        html.appendElement(
                 "p",
                 String.format(
                         Locale.ROOT,
-                        "%,d runs of %s%,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, with seeds from %d.",
+                        "%,d runs of %s%,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, %s.",
                         sweep.countRuns(),
                         finalTicks.getMin() < finalTicks.getMax() ? "up to " : "",
                         finalTicks.getMax(),
                         graph.vertexCount(),
                         graph.edgeCount(),
                         sweep.replicateCount(),
-                        scenario.getSeed()));
-        appendElement(
+                        sweep.isPooled()
+                                ? "for each of " + poolRunCount / sweep.replicateCount() + " pooled samples"
+                                : "with seeds from " + scenario.getSeed()));
+        html.appendElement(
                 "p",
-                "Lines are medians over the replicates at each tick; bands span the 25–75% and 5–95% quantiles. "
+                "Lines are medians over the runs at each tick; bands span the 25–75% and 5–95% quantiles. "
                         + "A paired difference is a run minus the first scenario's run with the same seed. "
-                        + "Its 95% confidence interval reflects simulation noise only, not uncertainty in the parameters. "
+                        + (sweep.isPooled()
+                                ? "Its 5–95% range includes the uncertainty in the parameters; the confidence interval is that of its mean. "
+                                : "Its 95% confidence interval reflects simulation noise only, not uncertainty in the parameters. ")
                         + "summary.csv has the outcomes of all counters.");
         if (stride == 0) {
-            appendElement(
+            html.appendElement(
                     "p",
                     "Charts are omitted, because the sweep has more than " + MAX_CURVE_COUNT
                             + " curves. Select fewer counters with report_counters.");
         } else if (stride > 1) {
-            appendElement("p", "Charts show one tick in " + stride + "; tables use every tick.");
+            html.appendElement("p", "Charts show one tick in " + stride + "; tables use every tick.");
         }
     }
 
     private void appendGroup(GroupSummary summary) {
-        if (!summary.group().gridValues().isEmpty()) {
-            appendElement("h2", formatGridValues(summary.group().gridValues()));
+        if (!summary.pool().gridValues().isEmpty()) {
+            html.appendElement("h2", formatGridValues(summary.pool().gridValues()));
         }
-        sweep.forkRule().ifPresent(_ -> appendElement("p", describeForks(summary)));
-        List<Sweep.Variant> variants = summary.group().variants();
+        sweep.forkRule().ifPresent(_ -> html.appendElement("p", describeForks(summary)));
+        List<Sweep.Variant> variants = summary.pool().getVariants();
         for (String counterName : models.getReportCounterNames()) {
-            html.append("<details open>");
-            appendElement("summary", counterName);
+            html.appendMarkup("<details open>");
+            html.appendElement("summary", counterName);
             for (int firstVariant = 1;
                     firstVariant < Math.max(2, variants.size());
                     firstVariant += VARIANTS_PER_CHART) {
                 List<Row> rows = collectRows(summary, counterName, firstVariant);
-                html.append("<div class=\"charts\">");
+                html.appendMarkup("<div class=\"charts\">");
                 appendChart(counterName + " by tick", "value of " + counterName, summary, rows, CounterSummary::curve);
                 appendChart(
                         counterName + ": paired difference from " + formatLabel(variants.getFirst()),
@@ -170,16 +201,16 @@ final class SweepReport {
                         summary,
                         rows,
                         CounterSummary::differenceCurve);
-                html.append("</div>\n");
+                html.appendMarkup("</div>\n");
                 appendTable(rows);
             }
-            html.append("</details>\n");
+            html.appendMarkup("</details>\n");
         }
     }
 
     /** Returns the rows of one chart: the baseline, then the variants from {@code firstVariant} that have the counter. */
     private List<Row> collectRows(GroupSummary summary, String counterName, int firstVariant) {
-        List<Sweep.Variant> variants = summary.group().variants();
+        List<Sweep.Variant> variants = summary.pool().getVariants();
         List<Row> rows = new ArrayList<>();
         for (int colorIndex = 0;
                 colorIndex <= Math.min(VARIANTS_PER_CHART, variants.size() - firstVariant);
@@ -191,15 +222,15 @@ final class SweepReport {
                         formatLabel(variants.get(index)),
                         colorIndex,
                         counter,
-                        models.getCalendar(summary.group(), variants.get(index))));
+                        models.getCalendar(summary.pool().firstGroup(), variants.get(index))));
             }
         }
         return rows;
     }
 
     /** Returns null unless all variants have the same calendar. */
-    private @Nullable TickCalendar findCommonCalendar(GroupSummary summary) {
-        Sweep.Group group = summary.group();
+    private @Nullable TickCalendar findCommonCalendar(RunPool pool) {
+        Sweep.Group group = pool.firstGroup();
         TickCalendar first = models.getCalendar(group, group.variants().getFirst());
         return group.variants().stream().allMatch(variant -> Objects.equals(first, models.getCalendar(group, variant)))
                 ? first
@@ -208,18 +239,18 @@ final class SweepReport {
 
     private String describeForks(GroupSummary summary) {
         int[] forkTicks = summary.forkTicks();
-        TickCalendar calendar = findCommonCalendar(summary);
+        TickCalendar calendar = findCommonCalendar(summary.pool());
         if (forkTicks.length == 0) {
             return "No replicate reached the fork threshold, so all scenarios are equal.";
         }
         IntSummaryStatistics range = IntStream.of(forkTicks).summaryStatistics();
-        return forkTicks.length + " of " + sweep.replicateCount() + " replicates were forked, at tick " + range.getMin()
+        return forkTicks.length + " of " + poolRunCount + " replicates were forked, at tick " + range.getMin()
                 + formatDateSuffix(range.getMin(), calendar)
                 + (range.getMax() > range.getMin()
                         ? " to " + range.getMax() + formatDateSuffix(range.getMax(), calendar)
                         : "")
                 + "."
-                + (forkTicks.length < sweep.replicateCount()
+                + (forkTicks.length < poolRunCount
                         ? " The others never reached the threshold and count with a difference of 0."
                         : "");
     }
@@ -237,66 +268,58 @@ final class SweepReport {
             return;
         }
         String svg = BandChart.drawChart(
-                ReportText.appendGridValues(title, summary.group().gridValues()),
+                ReportText.appendGridValues(title, summary.pool().gridValues()),
                 valueLabel,
                 summary.plottedTicks(),
-                findCommonCalendar(summary),
+                findCommonCalendar(summary.pool()),
                 plottedRows.stream()
                         .map(row -> new BandChart.Series(row.label(), row.colorIndex(), getCurve.apply(row.summary())))
                         .toList());
-        figureCount++;
-        html.append("<figure>" + svg + "<figcaption><a download=\"figure-" + figureCount
-                + ".svg\" href=\"data:image/svg+xml;base64,"
-                + Base64.getEncoder().encodeToString(svg.getBytes(UTF_8))
-                + "\">Download figure " + figureCount + " as SVG</a></figcaption></figure>");
+        html.appendFigure(svg);
     }
 
     private void appendTable(List<Row> rows) {
         boolean hasDifferences = rows.size() > 1;
-        html.append("<table><tr><th>Scenario<th>Mean<th>Median<th>5–95% of runs");
-        html.append(hasDifferences ? "<th>Mean paired difference<th>95% confidence interval\n" : "\n");
+        html.appendMarkup("<table><tr><th>Scenario<th>Mean<th>Median<th>5–95% of runs");
+        html.appendMarkup(hasDifferences ? "<th>Mean paired difference<th>95% confidence interval\n" : "\n");
         for (Outcome outcome : Outcome.values()) {
             String heading = "<tr><th colspan=\"" + (hasDifferences ? 6 : 4) + "\">"
                     + outcome.getName().replace('_', ' ');
             for (Row row : rows) {
                 for (CounterSummary.OutcomeSummary summary : row.summary().outcomes()) {
                     if (summary.outcome() == outcome) {
-                        html.append(heading);
+                        html.appendMarkup(heading);
                         heading = "";
                         appendTableRow(row, summary, hasDifferences);
                     }
                 }
             }
         }
-        html.append("</table>\n");
+        html.appendMarkup("</table>\n");
     }
 
     private void appendTableRow(Row row, CounterSummary.OutcomeSummary summary, boolean hasDifferences) {
         double[] quantiles = summary.quantiles();
-        html.append("<tr><td>" + formatLegend(row));
-        if (summary.replicateCount() < sweep.replicateCount()) {
-            html.append(" (" + summary.replicateCount() + " of " + sweep.replicateCount() + " replicates have a peak)");
+        html.appendMarkup("<tr><td>" + formatLegend(row));
+        if (summary.runCount() < poolRunCount) {
+            html.appendMarkup(" (" + summary.runCount() + " of " + poolRunCount + " replicates have a peak)");
         }
         TickCalendar calendar = summary.outcome() == Outcome.PEAK_TICK ? row.calendar() : null;
         DoubleFunction<String> formatValue = value -> formatNumber(value) + formatDateSuffix(value, calendar);
-        html.append("<td>" + formatValue.apply(summary.mean()));
-        html.append("<td>" + formatValue.apply(quantiles[quantiles.length / 2]));
-        html.append(
-                summary.replicateCount() == 0
+        html.appendMarkup("<td>" + formatValue.apply(summary.mean()));
+        html.appendMarkup("<td>" + formatValue.apply(quantiles[quantiles.length / 2]));
+        html.appendMarkup(
+                summary.runCount() == 0
                         ? "<td>"
                         : "<td>" + formatValue.apply(quantiles[0]) + " to "
                                 + formatValue.apply(quantiles[quantiles.length - 1]));
         if (hasDifferences) {
-            html.append(summary.difference()
+            html.appendMarkup(summary.difference()
                     .map(difference -> "<td>" + formatNumber(difference.mean()) + "<td>"
                             + formatRange(difference.low(), difference.high()))
                     .orElse("<td><td>"));
         }
-        html.append('\n');
-    }
-
-    private void appendElement(String tag, String text) {
-        html.append("<" + tag + ">" + escapeMarkup(text) + "</" + tag + ">\n");
+        html.appendMarkup("\n");
     }
 
     private static String formatLegend(Row row) {

@@ -52,7 +52,7 @@ public final class SweepRunner {
     private ClusterOptions cluster;
 
     /** The results of a sweep. {@code runs} is indexed by group, variant and replicate. */
-    public record Results(SweepModels models, List<List<List<SweepRun>>> runs, int executedCount, int reusedCount) {}
+    public record Results(List<List<List<SweepRun>>> runs, int executedCount, int reusedCount) {}
 
     /** Refuses invalid options before any input is read or uploaded. */
     public void validateOptions() {
@@ -191,13 +191,18 @@ public final class SweepRunner {
         var manifest = ManifestFile.createForGraph(models.getGraph().contentHash());
         List<GroupSummary> summaries = tables.writeTables(runs, manifest);
         tables.writeRunIds(deletesRuns ? Map.of() : backend.findRunIds());
-        new SweepReport(sweep, models)
+        Path stagingDirectory = directory.getStagingDirectory();
+        if (models.getHubTable().isPresent()) {
+            models.getHubTable().get().writeTable(stagingDirectory, runs, manifest);
+        }
+        new SweepReport(sweep, models, directory.getTitle())
                 .writeReport(
-                        directory.getStagingDirectory().resolve(SweepDirectory.REPORT_FILE_NAME),
-                        directory.getTitle(),
-                        models.getGraph(),
-                        summaries);
+                        stagingDirectory.resolve(SweepDirectory.REPORT_FILE_NAME),
+                        summaries,
+                        models.getBreakdownTable().isPresent()
+                                ? models.getBreakdownTable().get().writeTable(stagingDirectory, runs, manifest)
+                                : List.of());
         directory.commitFiles(manifest);
-        return new Results(models, runs, scheduler.getExecutedCount(), scheduler.getReusedCount());
+        return new Results(runs, scheduler.getExecutedCount(), scheduler.getReusedCount());
     }
 }

@@ -9,8 +9,6 @@ import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.scenario.Sweep;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,14 +21,9 @@ import java.util.stream.IntStream;
 
 /** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and the merged tables in one pass over the runs' results. */
 final class SweepTables {
-    private static final Statistics.MeanEstimate NO_DIFFERENCE =
-            new Statistics.MeanEstimate(Double.NaN, Double.NaN, Double.NaN);
-    private static final int FRACTION_DIGITS = 4;
-
     private final Sweep sweep;
     private final SweepModels models;
     private final Path outputDirectory;
-    private final List<String> gridKeys;
     private final int tickStride;
     private final boolean hasDateColumn;
     private final MergedTables mergedTables;
@@ -41,7 +34,6 @@ final class SweepTables {
         mergedTables = new MergedTables(SweepColumns.listRunKeyColumns(sweep));
         this.outputDirectory = outputDirectory;
         hasDateColumn = models.countVariantsWithDates() > 0;
-        gridKeys = List.copyOf(sweep.gridKinds().keySet());
         tickStride = SweepReport.selectTickStride(
                 sweep, models.getReportCounterNames().size());
     }
@@ -51,7 +43,7 @@ final class SweepTables {
         var summaries = new ArrayList<GroupSummary>();
         List<TableColumn> tickColumns = SweepColumns.listTickColumns(sweep, models);
         List<TableColumn> runColumns = SweepColumns.listRunColumns(sweep);
-        List<TableColumn> summaryColumns = SweepColumns.listSummaryColumns(sweep);
+        List<TableColumn> summaryColumns = SweepColumns.listSummaryColumns(sweep, List.of());
         try (var ticksFile = new PendingFile(outputDirectory.resolve("sweep.csv"));
                 var runsFile = new PendingFile(outputDirectory.resolve("runs.csv"));
                 var summaryFile = new PendingFile(outputDirectory.resolve("summary.csv"))) {
@@ -59,9 +51,8 @@ final class SweepTables {
                     var runsCsv = new CsvWriter(runsFile.getPartialPath(), TableColumn.listNames(runColumns));
                     var summaryCsv =
                             new CsvWriter(summaryFile.getPartialPath(), TableColumn.listNames(summaryColumns))) {
-                for (int index = 0; index < runs.size(); index++) {
-                    summaries.add(
-                            writeGroup(sweep.groups().get(index), runs.get(index), ticksCsv, runsCsv, summaryCsv));
+                for (RunPool pool : RunPool.listPools(sweep)) {
+                    summaries.add(writePool(pool, runs, ticksCsv, runsCsv, summaryCsv));
                 }
             }
             manifest.addFile("sweep.csv", ticksFile.getPartialPath(), tickColumns);
@@ -75,58 +66,73 @@ final class SweepTables {
         return summaries;
     }
 
-    private GroupSummary writeGroup(
-            Sweep.Group group,
-            List<List<SweepRun>> runsByVariant,
-            CsvWriter ticksCsv,
-            CsvWriter runsCsv,
-            CsvWriter summaryCsv)
+    private GroupSummary writePool(
+            RunPool pool, List<List<List<SweepRun>>> runs, CsvWriter ticksCsv, CsvWriter runsCsv, CsvWriter summaryCsv)
             throws IOException {
         List<Map<String, CounterSummary>> variantCounters = new ArrayList<>();
         Map<String, CounterSamples> baseline = Map.of();
-        int[] plottedTicks = SweepReport.selectPlottedTicks(group, tickStride);
-        for (int index = 0; index < runsByVariant.size(); index++) {
-            Sweep.Variant variant = group.variants().get(index);
-            String keyFields = encodeKeyFields(group, variant);
-            writeRuns(runsCsv, keyFields, runsByVariant.get(index));
-            addMergedRuns(keyFields, group, variant, runsByVariant.get(index));
+        int[] plottedTicks = SweepReport.selectPlottedTicks(pool.firstGroup(), tickStride);
+        for (int index = 0; index < pool.getVariants().size(); index++) {
             Map<String, CounterSamples> samples =
-                    writeTicks(ticksCsv, keyFields, group, variant, runsByVariant.get(index), plottedTicks);
+                    createSamples(pool, pool.getVariants().get(index), plottedTicks);
+            int firstRunIndex = 0;
+            for (int groupIndex : pool.groupIndexes()) {
+                Sweep.Group group = sweep.groups().get(groupIndex);
+                Sweep.Variant variant = group.variants().get(index);
+                List<SweepRun> replicates = runs.get(groupIndex).get(index);
+                String keyFields = SweepColumns.encodeRunKey(sweep, group, variant);
+                writeRuns(runsCsv, keyFields, replicates);
+                addMergedRuns(keyFields, group, variant, replicates);
+                writeTicks(ticksCsv, keyFields, group, variant, replicates, samples, firstRunIndex);
+                firstRunIndex += replicates.size();
+            }
+            String summaryKey = SweepColumns.encodeSummaryKey(
+                    sweep, pool, pool.getVariants().get(index));
             Map<String, CounterSummary> counters = new LinkedHashMap<>();
             for (var entry : samples.entrySet()) {
                 CounterSummary summary = entry.getValue().computeSummary(baseline.get(entry.getKey()));
                 counters.put(entry.getKey(), summary);
-                writeSummary(summaryCsv, keyFields, entry.getKey(), summary);
+                SummaryTable.writeRows(summaryCsv, summaryKey, entry.getKey(), summary, sweep.isPooled());
             }
             variantCounters.add(counters);
             baseline = index == 0 ? samples : baseline;
         }
-        int[] forkTicks = runsByVariant.getFirst().stream()
+        int[] forkTicks = pool.listRuns(runs, 0).stream()
                 .flatMapToInt(run -> run.forkTick().stream())
                 .toArray();
-        return new GroupSummary(group, plottedTicks, forkTicks, variantCounters);
+        return new GroupSummary(pool, plottedTicks, forkTicks, variantCounters);
     }
 
-    private Map<String, CounterSamples> writeTicks(
+    private Map<String, CounterSamples> createSamples(RunPool pool, Sweep.Variant variant, int[] poolTicks) {
+        int[] plottedTicks = IntStream.of(poolTicks)
+                .filter(tick -> tick <= variant.scenario().getFinalTick())
+                .toArray();
+        Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();
+        for (Counter counter : models.getCounters(pool.firstGroup(), variant)) {
+            boolean isPlotted = models.getReportCounterNames().contains(counter.name());
+            samplesByName.put(
+                    counter.name(),
+                    new CounterSamples(
+                            counter.gauge(),
+                            pool.groupIndexes().size() * sweep.replicateCount(),
+                            sweep.replicateCount(),
+                            isPlotted ? plottedTicks : new int[0]));
+        }
+        return samplesByName;
+    }
+
+    /** Also adds the values to {@code samplesByName}, in which the first of {@code runs} has {@code firstRunIndex}. */
+    private void writeTicks(
             CsvWriter csv,
             String keyFields,
             Sweep.Group group,
             Sweep.Variant variant,
             List<SweepRun> runs,
-            int[] groupTicks)
+            Map<String, CounterSamples> samplesByName,
+            int firstRunIndex)
             throws IOException {
-        int[] plottedTicks = IntStream.of(groupTicks)
-                .filter(tick -> tick <= variant.scenario().getFinalTick())
-                .toArray();
         List<Counter> counters = models.getCounters(group, variant);
         TickCalendar calendar = models.getCalendar(group, variant);
-        Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();
-        for (Counter counter : counters) {
-            boolean isPlotted = models.getReportCounterNames().contains(counter.name());
-            samplesByName.put(
-                    counter.name(),
-                    new CounterSamples(counter.gauge(), runs.size(), isPlotted ? plottedTicks : new int[0]));
-        }
         CounterSamples[] samplesByColumn =
                 models.getCounterNames().stream().map(samplesByName::get).toArray(CounterSamples[]::new);
         for (SweepRun run : runs) {
@@ -148,7 +154,7 @@ final class SweepTables {
                             } else {
                                 long value = indexByColumn[column] < 0 ? 0 : values[indexByColumn[column]];
                                 csv.writeLong(value);
-                                samplesByColumn[column].addValue(run.replicate(), tick, (double) value);
+                                samplesByColumn[column].addValue(firstRunIndex + run.replicate(), tick, (double) value);
                             }
                         }
                         if (hasDateColumn) {
@@ -160,7 +166,6 @@ final class SweepTables {
                         csv.endRow();
                     });
         }
-        return samplesByName;
     }
 
     /** Writes {@code cluster-runs.csv}, which is apart from the other tables because those are equal on any backend. */
@@ -216,42 +221,5 @@ final class SweepTables {
         csv.writeEncoded(keyFields);
         csv.writeLong(run.replicate());
         csv.writeLong(run.seed());
-    }
-
-    private static void writeSummary(CsvWriter csv, String keyFields, String counterName, CounterSummary summary)
-            throws IOException {
-        for (CounterSummary.OutcomeSummary outcome : summary.outcomes()) {
-            csv.writeEncoded(keyFields);
-            csv.writeEncoded(CsvWriter.encodeText(counterName));
-            csv.writeEncoded(outcome.outcome().getName());
-            writeNumbers(csv, outcome.mean());
-            writeNumbers(csv, outcome.quantiles());
-            Statistics.MeanEstimate difference = outcome.difference().orElse(NO_DIFFERENCE);
-            writeNumbers(csv, difference.mean(), difference.low(), difference.high());
-            csv.endRow();
-        }
-    }
-
-    private static void writeNumbers(CsvWriter csv, double... values) {
-        for (double value : values) {
-            csv.writeEncoded(
-                    Double.isNaN(value)
-                            ? ""
-                            : BigDecimal.valueOf(value)
-                                    .setScale(FRACTION_DIGITS, RoundingMode.HALF_EVEN)
-                                    .stripTrailingZeros()
-                                    .toPlainString());
-        }
-    }
-
-    /** Returns the fields that identify a variant. A key of another scenario's grid gives an empty field. */
-    private String encodeKeyFields(Sweep.Group group, Sweep.Variant variant) {
-        var fields = new StringBuilder(CsvWriter.encodeText(variant.name()));
-        for (String key : gridKeys) {
-            String value =
-                    variant.gridValues().getOrDefault(key, group.gridValues().get(key));
-            fields.append(',').append(value == null ? "" : CsvWriter.encodeText(value));
-        }
-        return fields.toString();
     }
 }

@@ -61,7 +61,7 @@ class CounterSamplesTest {
     }
 
     private static CounterSamples createSamples(double[][] valuesByReplicate) {
-        var samples = new CounterSamples(false, valuesByReplicate.length, new int[] {0, 1});
+        var samples = new CounterSamples(false, valuesByReplicate.length, valuesByReplicate.length, new int[] {0, 1});
         for (int replicate = 0; replicate < valuesByReplicate.length; replicate++) {
             for (int tick = 0; tick < valuesByReplicate[replicate].length; tick++) {
                 samples.addValue(replicate, tick, valuesByReplicate[replicate][tick]);

@@ -18,7 +18,8 @@ public record Sweep(
         Optional<ForkRule> forkRule,
         List<Group> groups,
         List<Parameter> reportCounters,
-        Map<String, Set<Parameter.Kind>> gridKinds) {
+        Map<String, Set<Parameter.Kind>> gridKinds,
+        SweepOutputs outputs) {
     /**
      * One point of the top-level grid. The first of {@code variants} is the baseline of the others.
      *
@@ -37,6 +38,11 @@ public record Sweep(
 
     /** Selects the first tick after which the sum of the named counters is at least {@code threshold}. */
     public record ForkAtThreshold(List<Parameter> counters, long threshold) implements ForkRule {}
+
+    /** Returns whether the summaries pool the samples. */
+    public boolean isPooled() {
+        return !outputs.pooledKeys().isEmpty();
+    }
 
     public int countRuns() {
         return replicateCount

@@ -34,6 +34,7 @@ public final class SweepFile {
 
     private final Path directory;
     private final Map<String, Set<Parameter.Kind>> gridKinds = new LinkedHashMap<>();
+    private final Set<String> pooledKeys = new HashSet<>();
     private int variantCount;
 
     private record GridPoint(Map<String, Parameter> values, Scenario scenario) {
@@ -44,21 +45,29 @@ public final class SweepFile {
         }
     }
 
-    private SweepFile(Path directory) {
+    SweepFile(Path directory) {
         this.directory = directory;
     }
 
     /** Paths in {@code file} are relative to its directory. Throws {@link InvalidInputException} with file and line. */
     public static Sweep readSweep(Path file) {
-        var root = new TrackedParameter(TomlNodes.parseToml(ScenarioFiles.readText(file), line -> file + ":" + line));
-        return new SweepFile(file.resolveSibling("")).parseSweep(root);
+        return new SweepFile(file.resolveSibling("")).parseSweep(readRoot(file));
+    }
+
+    static TrackedParameter readRoot(Path file) {
+        return new TrackedParameter(TomlNodes.parseToml(ScenarioFiles.readText(file), line -> file + ":" + line));
+    }
+
+    Scenario readBaseScenario(Parameter root) {
+        return applySettings(readScenario(root.get("scenario")), root.get("set"), Set.of());
     }
 
     private Sweep parseSweep(TrackedParameter root) {
-        Scenario base = applySettings(readScenario(root.get("scenario")), root.get("set"), Set.of());
+        Scenario base = readBaseScenario(root);
+        int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         var groups = new ArrayList<Sweep.Group>();
         Optional<Sweep.ForkRule> forkRule = parseForkRule(root.get("fork"));
-        for (GridPoint point : expandSamples(base, root.get("samples"), root.get("grid"))) {
+        for (GridPoint point : expandSamples(base, root, replicateCount)) {
             Scenario parent = point.scenario();
             int forkTick = forkRule.orElse(null) instanceof Sweep.ForkAtTick
                     ? parent.parseTick(root.get("fork").get("tick"), parent.getFinalTick())
@@ -66,9 +75,16 @@ public final class SweepFile {
             groups.add(new Sweep.Group(
                     point.formatLabels(), parent, forkTick, parseVariants(root.get("scenarios"), point)));
         }
-        int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
-        var sweep = new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds);
+        var outputs = new SweepOutputs(
+                pooledKeys,
+                listNames(root.get("report_by")),
+                Optional.of(root.get("hub"))
+                        .filter(Parameter::isPresent)
+                        .map(hub -> HubSettings.parseSettings(
+                                hub, groups.getFirst().variants().size())));
+        var sweep =
+                new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds, outputs);
         root.checkAllKeysRead((_, _) -> false);
         return sweep;
     }
@@ -80,7 +96,7 @@ public final class SweepFile {
         return Scenario.readFile(resolvePath(path), List.of());
     }
 
-    private Path resolvePath(Parameter path) {
+    Path resolvePath(Parameter path) {
         try {
             return directory.resolve(path.asString());
         } catch (InvalidPathException exception) {
@@ -140,12 +156,16 @@ public final class SweepFile {
     }
 
     /** Returns every combination of a sample and a point of {@code grid}. */
-    private List<GridPoint> expandSamples(Scenario base, Parameter path, Parameter grid) {
+    private List<GridPoint> expandSamples(Scenario base, Parameter root, int replicateCount) {
+        Parameter path = root.get("samples");
+        Parameter grid = root.get("grid");
         if (!path.isPresent()) {
             return expandGrid(base, grid, SHARED_KEYS);
         }
         recordKind(SAMPLE_COLUMN, Parameter.Kind.INTEGER);
         List<Parameter> samples = SampleFile.readSamples(resolvePath(path), MAX_VARIANT_COUNT);
+        boolean hasSeeds = samples.getFirst().getKeys().contains(SEED_KEY);
+        boolean isPooled = root.get("pool_samples").asBooleanOr(hasSeeds);
         var points = new ArrayList<GridPoint>();
         for (int index = 0; index < samples.size(); index++) {
             Parameter sample = samples.get(index);
@@ -160,7 +180,14 @@ public final class SweepFile {
             checkLabelsKept(grid, sampleValues);
             var fixedKeys = new HashSet<>(SHARED_KEYS);
             fixedKeys.addAll(sampleValues.keySet());
-            for (GridPoint point : expandGrid(applySettings(base, sample, Set.of("ticks")), grid, fixedKeys)) {
+            Scenario scenario = applySettings(base, sample, Set.of("ticks"));
+            if (isPooled) {
+                pooledKeys.addAll(sampleValues.keySet());
+            }
+            if (isPooled && !hasSeeds) { // Pooled runs must be independent.
+                scenario = scenario.withOverrides(List.of("seed=" + (base.getSeed() + (long) index * replicateCount)));
+            }
+            for (GridPoint point : expandGrid(scenario, grid, fixedKeys)) {
                 var values = new LinkedHashMap<>(sampleValues);
                 values.putAll(point.values());
                 points.add(new GridPoint(values, point.scenario()));

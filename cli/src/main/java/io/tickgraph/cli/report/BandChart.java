@@ -1,6 +1,6 @@
-package io.tickgraph.cli.sweep;
+package io.tickgraph.cli.report;
 
-import static io.tickgraph.cli.sweep.ReportText.escapeMarkup;
+import static io.tickgraph.cli.report.HtmlReport.escapeMarkup;
 
 import io.tickgraph.api.TickCalendar;
 import java.text.NumberFormat;
@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Draws medians with quantile bands as an SVG document that needs no style sheet and no script. */
-final class BandChart {
+public final class BandChart {
     /** The colors of the baseline and of the variants, from the palette of Okabe and Ito. */
-    static final List<String> COLORS = List.of("#475569", "#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00");
+    public static final List<String> COLORS = List.of("#475569", "#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00");
 
     private static final int WIDTH = 1000;
     private static final int MARGIN = 16;
@@ -29,6 +29,7 @@ final class BandChart {
     private static final int TOP = 30;
     private static final int BOTTOM = 450;
     private static final int AXIS_INTERVAL_COUNT = 6;
+    private static final double MIN_FRACTIONAL_STEP = 1e-6;
 
     /** SVG does not wrap text. This many characters of mean width fit in a line. */
     private static final Pattern LINE_PATTERN = Pattern.compile(".{1,64}(?: +|$)|.{64}", Pattern.DOTALL);
@@ -41,10 +42,10 @@ final class BandChart {
     private final double minValue;
     private final double maxValue;
 
-    /** {@code quantiles} has the values of {@link Statistics#PERCENTILES} for each plotted tick that the runs have. */
-    record Series(String label, int colorIndex, List<double[]> quantiles) {}
+    /** {@code quantiles} has the 5%, 25%, 50%, 75% and 95% quantiles for each plotted tick that the runs have. */
+    public record Series(String label, int colorIndex, List<double[]> quantiles) {}
 
-    private BandChart(int[] ticks, List<Series> series) {
+    private BandChart(int[] ticks, List<Series> series, double[] observedValues) {
         this.ticks = ticks;
         lastTick = Math.max(1, ticks[ticks.length - 1]);
         DoubleSummaryStatistics range = series.stream()
@@ -52,20 +53,37 @@ final class BandChart {
                 .flatMapToDouble(Arrays::stream)
                 .summaryStatistics();
         range.accept(0);
-        valueStep = selectAxisStep(range.getMax() - range.getMin());
+        Arrays.stream(observedValues).forEach(range);
+        boolean hasFractions = Arrays.stream(observedValues).anyMatch(value -> value != Math.rint(value));
+        valueStep = selectAxisStep(range.getMax() - range.getMin(), hasFractions ? MIN_FRACTIONAL_STEP : 1);
         minValue = Math.floor(range.getMin() / valueStep) * valueStep;
         maxValue = Math.max(minValue + valueStep, Math.ceil(range.getMax() / valueStep) * valueStep);
-        axisFormat.setMaximumFractionDigits(1);
+        axisFormat.setMaximumFractionDigits(valueStep < 1 ? 6 : 1);
     }
 
-    static String drawChart(
+    public static String drawChart(
             String title, String valueLabel, int[] ticks, @Nullable TickCalendar calendar, List<Series> series) {
-        var chart = new BandChart(ticks, series);
+        return drawChart(title, valueLabel, ticks, calendar, series, new double[0]);
+    }
+
+    /** Also draws a point for each of {@code observedValues}, which is empty or has an element per tick. */
+    public static String drawChart(
+            String title,
+            String valueLabel,
+            int[] ticks,
+            @Nullable TickCalendar calendar,
+            List<Series> series,
+            double[] observedValues) {
+        var chart = new BandChart(ticks, series, observedValues);
         chart.svg.append("<g font-weight=\"bold\">");
         int titleHeight = chart.drawLines(MARGIN, 0, title);
         chart.svg.append("</g><g transform=\"translate(0 " + titleHeight + ")\">");
         int axesBottom = chart.drawAxes(valueLabel, calendar);
         series.forEach(chart::drawSeries);
+        for (int point = 0; point < observedValues.length; point++) {
+            chart.svg.append("<circle r=\"6\" cx=\"" + chart.scaleTick(ticks[point]) + "\" cy=\""
+                    + chart.scaleValue(observedValues[point]) + "\"/>");
+        }
         int height = titleHeight + chart.drawLegend(axesBottom + MARGIN, series) + MARGIN;
         return "<svg xmlns=\"http://www.w3.org/2000/svg\" viewBox=\"0 0 " + WIDTH + " " + height
                 + "\" role=\"img\" font-family=\"sans-serif\" font-size=\"22\" fill=\"#1c2430\"><title>"
@@ -73,9 +91,9 @@ final class BandChart {
                 + "</g></svg>";
     }
 
-    /** Returns 1, 2 or 5 times a power of ten, and at least 1. */
-    private static double selectAxisStep(double range) {
-        double minStep = Math.max(1, range / AXIS_INTERVAL_COUNT);
+    /** Returns 1, 2 or 5 times a power of ten, and at least {@code lowerBound}. */
+    private static double selectAxisStep(double range, double lowerBound) {
+        double minStep = Math.max(lowerBound, range / AXIS_INTERVAL_COUNT);
         double power = StrictMath.pow(10, Math.floor(StrictMath.log10(minStep)));
         double ratio = minStep / power;
         return power * (ratio <= 1 ? 1 : ratio <= 2 ? 2 : ratio <= 5 ? 5 : 10);
@@ -83,7 +101,7 @@ final class BandChart {
 
     /** Returns the vertical position of the last label. */
     private int drawAxes(String valueLabel, @Nullable TickCalendar calendar) {
-        for (double value = minValue; value <= maxValue; value += valueStep) {
+        for (double value = minValue; value <= maxValue + valueStep / 2; value += valueStep) {
             svg.append("<path stroke=\"" + (value == 0 ? "#9aa4b2" : "#e9ecf0") + "\" stroke-width=\"2\" d=\"M" + LEFT
                     + " " + scaleValue(value) + "H" + RIGHT + "\"/>");
             drawLabel(LEFT - 12, scaleValue(value) + 7, "end", axisFormat.format(value));
@@ -91,7 +109,7 @@ final class BandChart {
         svg.append("<g transform=\"rotate(-90)\">");
         drawLabel(-(TOP + BOTTOM) / 2, LINE_HEIGHT, "middle", valueLabel);
         svg.append("</g>");
-        for (int tick = 0; tick <= lastTick; tick += (int) selectAxisStep(lastTick)) {
+        for (int tick = 0; tick <= lastTick; tick += (int) selectAxisStep(lastTick, 1)) {
             drawLabel(scaleTick(tick), BOTTOM + LINE_HEIGHT, "middle", axisFormat.format(tick));
             if (calendar != null) {
                 svg.append("<g font-size=\"19\">");
@@ -117,7 +135,7 @@ final class BandChart {
             y = drawLines(MARGIN + LEGEND_INDENT, y, entry.label());
         }
         svg.append("<g fill=\"#535e6e\">");
-        y = drawLines(MARGIN, y, "Lines: medians. Bands: 25–75% and 5–95% of the replicates.");
+        y = drawLines(MARGIN, y, "Lines: medians. Bands: 25–75% and 5–95% of the runs.");
         svg.append("</g>");
         return y;
     }
@@ -138,7 +156,7 @@ final class BandChart {
     }
 
     private void drawSeries(Series series) {
-        int medianIndex = Statistics.PERCENTILES.length / 2;
+        int medianIndex = series.quantiles().getFirst().length / 2;
         String color = COLORS.get(series.colorIndex());
         svg.append("<g fill=\"" + color + "\" fill-opacity=\"0.16\">");
         for (int lowerIndex = 0; lowerIndex < medianIndex; lowerIndex++) {
