@@ -133,6 +133,25 @@ def test_fork_has_its_counters_before_its_first_tick(cluster: Cluster, graph_dir
     assert fork.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()["doses"].tolist() == [0, 0, 0]
 
 
+def test_long_lineage_survives_its_ancestors(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:
+    counts = [{"name": "kept", "counters": "new_E"}, {"name": "removed", "counters": "new_E"}]
+    overrides = {"ticks": 1, "model.seeds.0.fraction": 0.05, "model.outputs.counts": counts}
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, overrides)
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    for tick in range(1, 28):
+        changes = {"seed": tick, "model.transmissions.0.probability": tick / 1000, "model.outputs.counts": counts[:1]}
+        parent, run = run, run.fork_at_tick(tick, {"ticks": tick + 1, **changes})
+        run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+        parent.delete_run()
+    run.download_results(tmp_path)
+
+    assert "parent" not in json.loads((tmp_path / "manifest.json").read_text())
+    run_tickgraph("verify", tmp_path, "--graph", graph_directory)
+    assert (run.read_state(12)["state"] == "I").sum() == run.read_ticks()["I"][12]
+    with pytest.raises(InvalidInputError, match="cannot add the output table 'removed' again"):
+        run.fork_at_tick(28, {"model.outputs.counts": counts})
+
+
 def test_range_of_a_run_in_progress_has_all_committed_ticks(cluster: Cluster, graph_directory: Path) -> None:
     overrides = {"ticks": 1_000_000, "model.outputs.counts": [{"name": "totals", "counters": "S"}]}
     run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, overrides)

@@ -1,5 +1,7 @@
 package io.tickgraph.cli.client;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
@@ -65,7 +67,7 @@ public final class RunResults {
     private final GraphManifest graph;
     private final NavigableMap<Integer, RunInputs.Segment> segmentsByFirstTick = new TreeMap<>();
     private final NavigableMap<Integer, ResultSchema> schemasByFirstTick = new TreeMap<>();
-    private final NavigableMap<Integer, Scenario> scenariosByFirstTick = new TreeMap<>();
+    private final NavigableMap<Integer, Scenario> scenariosByFirstTick;
     private @Nullable String selectedTable;
     private @Nullable OutputFormat selectedFormat;
     private int firstSelectedTick;
@@ -105,19 +107,25 @@ public final class RunResults {
         this.runId = runId;
         RunInputs inputs = source.getInputs(runId);
         graph = source.getCachedManifest(inputs.graphId());
+        inputs.segments().forEach(segment -> segmentsByFirstTick.put(segment.firstTick(), segment));
+        scenariosByFirstTick = inputs.parseLineage();
+        var schemasByContent = new HashMap<ByteBuffer, ResultSchema>();
         for (RunInputs.Segment segment : inputs.segments()) {
-            Scenario scenario = Scenario.parseJson(segment.scenarioJson());
-            segmentsByFirstTick.put(segment.firstTick(), segment);
-            schemasByFirstTick.put(segment.firstTick(), readSchema(segment, scenario, executesJar));
-            scenariosByFirstTick.put(segment.firstTick(), scenario);
+            ByteBuffer content = ByteBuffer.wrap(segment.resultSchema());
+            ResultSchema schema = schemasByContent.get(content);
+            if (schema == null || !content.hasRemaining()) {
+                schema = readSchema(segment, executesJar);
+                schemasByContent.put(content, schema);
+            }
+            schemasByFirstTick.put(segment.firstTick(), schema);
         }
     }
 
-    private ResultSchema readSchema(RunInputs.Segment segment, Scenario scenario, boolean executesJar)
-            throws IOException {
+    private ResultSchema readSchema(RunInputs.Segment segment, boolean executesJar) throws IOException {
         if (segment.resultSchema().length > 0) {
             return StoredSchema.decodeSchema(segment.resultSchema(), graph);
         }
+        Scenario scenario = Objects.requireNonNull(scenariosByFirstTick.get(segment.firstTick()));
         if (executesJar || segment.modelJar() == null) {
             byte[] modelJar = source.downloadModelJar(segment);
             return ModelOutput.redirectToStderr(() -> ModelLoader.recoverSchema(scenario, graph, modelJar));
@@ -487,11 +495,16 @@ public final class RunResults {
     /** Returns the run's inputs with their jars. The loss of a jar must not make the stored results unavailable. */
     Provenance downloadProvenance() throws IOException {
         var scenarios = new TreeMap<>(scenariosByFirstTick);
+        var jarsByBlob = new HashMap<BlobRef, byte[]>();
         for (var entry : scenarios.entrySet()) {
             RunInputs.Segment segment = Objects.requireNonNull(segmentsByFirstTick.get(entry.getKey()));
             try {
                 if (segment.modelJar() != null) {
-                    entry.setValue(entry.getValue().withModelJar(source.downloadModelJar(segment)));
+                    if (!jarsByBlob.containsKey(segment.modelJar())) {
+                        jarsByBlob.put(segment.modelJar(), source.downloadModelJar(segment));
+                    }
+                    entry.setValue(
+                            entry.getValue().withModelJar(Objects.requireNonNull(jarsByBlob.get(segment.modelJar()))));
                 }
             } catch (MissingBlobException exception) {
                 System.err.println(

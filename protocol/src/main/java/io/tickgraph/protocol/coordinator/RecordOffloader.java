@@ -24,6 +24,9 @@ final class RecordOffloader {
     private static final int MAX_CONCURRENT_RUN_COUNT = 8;
     private static final int MAX_CONCURRENT_SNAPSHOT_COUNT = 16;
 
+    /** The small scenarios of this many first ancestors stay in a fork's record. */
+    private static final int RESIDENT_ANCESTOR_COUNT = 8;
+
     /** A run's snapshots stay resident up to this fraction of {@link #maxResidentBytes}. */
     private static final int ALL_SNAPSHOTS_DIVISOR = 4;
 
@@ -67,10 +70,16 @@ final class RecordOffloader {
         }
     }
 
-    /** A page compresses the similar small scenarios of a sweep far better than a blob for each would. */
+    /**
+     * A page compresses the similar small scenarios of a sweep far better than a blob for each would. But every later fork
+     * would copy those of a long lineage. The run's own stays, so that its forks start without loading it.
+     */
     private List<RunSpec> listPendingSpecs(RunRecord run) {
         return run.getSpec().listLineage().stream()
-                .filter(spec -> spec.scenarioFile().isEmpty() && spec.getScenarioBytes() > maxResidentBytes)
+                .filter(spec -> spec.scenarioFile().isEmpty()
+                        && (spec.getScenarioBytes() > maxResidentBytes
+                                || (spec.ancestors().getCount() >= RESIDENT_ANCESTOR_COUNT
+                                        && spec.getForkTick() < run.getSpec().getForkTick())))
                 .toList();
     }
 

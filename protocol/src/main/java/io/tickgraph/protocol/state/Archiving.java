@@ -47,7 +47,7 @@ final class Archiving {
             return state;
         }
         long runId = state.nextRunId();
-        RunSpec spec = command.spec().mapLineage(other -> replaceRunIds(other, runId));
+        RunSpec spec = replaceRunIds(command.spec(), runId);
         int replicaCount = WorkerRegistry.computeReplicaCount(state, command.machineCount());
         var submission = new Submission(
                         command.requestId(), command.epochMillis(), spec, replicaCount, Optional.empty())
@@ -60,13 +60,13 @@ final class Archiving {
 
     /** The ids of the ancestors mean nothing in this cluster, where the run {@code runId} stands for all of them. */
     private static RunSpec replaceRunIds(RunSpec spec, long runId) {
-        return spec.origin()
-                .map(origin -> spec.withOrigin(new RunSpec.Origin(
+        return spec.withAncestors(new Ancestors(spec.ancestors().origins().stream()
+                .map(origin -> new RunSpec.Origin(
                         origin.spec(),
                         origin.tick(),
                         runId,
-                        origin.parentRunId() == RunSpec.UNKNOWN_RUN_ID ? RunSpec.UNKNOWN_RUN_ID : NO_PARENT_RUN_ID)))
-                .orElse(spec);
+                        origin.parentRunId() == RunSpec.UNKNOWN_RUN_ID ? RunSpec.UNKNOWN_RUN_ID : NO_PARENT_RUN_ID))
+                .toList()));
     }
 
     /** Like a fork, the run starts from the snapshot of its committed tick, which is recomputed if it has none. */

@@ -108,8 +108,7 @@ public record ClusterState(
      * position depends on all earlier ones, and no release reproduces the bytes of another, so tick 0 decides.
      */
     public boolean hasReproduciblePositions(RunRecord run) {
-        return StoredVersion.isAfterThirdVersion(
-                        run.getSpec().listLineage().getLast().scenarioJson())
+        return run.getSpec().startsAfterThirdVersion()
                 && (isBeforeVersionFive() || run.progress().firstFormatVersion() == formatVersion);
     }
 

@@ -197,7 +197,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                     || tick > Math.min(parent.getCommittedTick(), spec.finalTick())
                     || (parent.lifecycle().isSuspect(tick) && !state.isVersionOne())
                     || !parent.getSpec().graphId().equals(spec.graphId())
-                    || parent.getSpec().getSpecAt(tick).listLineage().size() > RunSpec.MAX_ANCESTOR_COUNT) {
+                    || !parent.getSpec().getSpecAt(tick).allowsFork()) {
                 return state;
             }
             RunSpec originSpec = parent.getSpec().getSpecAt(tick);

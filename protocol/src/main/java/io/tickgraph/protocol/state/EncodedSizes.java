@@ -30,7 +30,7 @@ public final class EncodedSizes {
                         run.lifecycle().failure(),
                         run.lifecycle().getStallReason()))
                 + sumTextBytes(labels.source().overrides())
-                + sumBytes(run.getSpec().listLineage(), EncodedSizes::estimateSpecBytes)
+                + run.getSpec().streamStoredSpecs().mapToLong(EncodedSizes::estimateSpecBytes).sum()
                 + run.getHistory().estimateResidentBytes()
                 + run.getHistory().storedSegments().size() * (BLOB_BYTES + 4 * INTEGER_BYTES)
                 + progress.frontier().map(EncodedSizes::estimateFrontierBytes).orElse(0L)

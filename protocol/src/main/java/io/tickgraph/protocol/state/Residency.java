@@ -21,7 +21,7 @@ public final class Residency {
     /** Considers the scenarios of the committed tick, of all later ones, and of the ticks with unsealed rows. */
     public static Optional<ScenarioFile.Reference> findUnloadedScenario(RunRecord run) {
         RunSpec spec = run.getSpec();
-        if (spec.listLineage().stream().allMatch(RunSpec::isResident)) {
+        if (spec.streamStoredSpecs().allMatch(RunSpec::isResident)) {
             return Optional.empty();
         }
         return spec

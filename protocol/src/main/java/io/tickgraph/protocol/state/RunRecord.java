@@ -128,11 +128,9 @@ public record RunRecord(
 
     /** Returns the id of the run, this one or an ancestor, that executed {@code tick}. */
     public long getExecutingRunId(int tick) {
-        return getSpec().listLineage().stream()
-                .flatMap(spec -> spec.origin().stream())
-                .takeWhile(origin -> tick <= origin.tick())
-                .mapToLong(RunSpec.Origin::executingRunId)
-                .reduce(id, (_, ancestorId) -> ancestorId);
+        Ancestors ancestors = getSpec().ancestors();
+        int index = ancestors.findIndex(tick);
+        return index == ancestors.getCount() ? id : ancestors.origins().get(index).executingRunId();
     }
 
     /** Returns the last tick up to which the artifacts hold every output row. */

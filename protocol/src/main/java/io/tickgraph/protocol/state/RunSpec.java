@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.engine.scenario.Lineages;
+import java.util.stream.Stream;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredVersion;
@@ -19,7 +21,7 @@ import java.util.stream.IntStream;
  * @param storedTwoMachinesFlag with the other two flags, the stored encoding of {@link #getPolicy}
  * @param stateBytes the estimated checkpoint size of each shard
  * @param memoryBytes the estimated memory of each shard's executor, topology included
- * @param origin for a fork, what governs the ticks before the fork
+ * @param storedOrigin becomes the last of {@code ancestors}, and is empty afterwards. Up to format version 4, it was stored
  * @param tickLogBytes the expected size of one tick's log records of all shards; 0 if unknown
  * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
  *     the runs of releases 0.1.0 and 0.2.0
@@ -36,15 +38,13 @@ public record RunSpec(
         boolean storedTwoMachinesFlag,
         long[] stateBytes,
         long[] memoryBytes,
-        Optional<Origin> origin,
+        Optional<Origin> storedOrigin,
         long tickLogBytes,
         boolean storedJarFlag,
         byte[] resultSchema,
         boolean storedPreferredFlag,
-        Optional<ScenarioFile.Reference> scenarioFile) {
-
-    /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
-    public static final int MAX_ANCESTOR_COUNT = 25;
+        Optional<ScenarioFile.Reference> scenarioFile,
+        Ancestors ancestors) {
 
     private static final long MIN_HEAVY_STATE_BYTES = 64L << 20;
 
@@ -63,7 +63,16 @@ public record RunSpec(
      * @param executingRunId the run that executed {@code tick}
      * @param parentRunId the run that was forked, which may itself share {@code tick} with an ancestor
      */
-    public record Origin(RunSpec spec, int tick, long executingRunId, long parentRunId) {}
+    public record Origin(RunSpec spec, int tick, long executingRunId, long parentRunId) {
+        Origin withSpec(RunSpec value) {
+            return new Origin(value, tick, executingRunId, parentRunId);
+        }
+    }
+
+    public RunSpec {
+        ancestors = storedOrigin.map(Ancestors::createForFork).orElse(ancestors);
+        storedOrigin = Optional.empty();
+    }
 
     public RunSpec(
             String graphId,
@@ -114,10 +123,10 @@ public record RunSpec(
                 policy,
                 stateBytes,
                 memoryBytes,
-                origin,
                 tickLogBytes,
                 resultSchema,
-                Optional.empty());
+                Optional.empty(),
+                origin.map(Ancestors::createForFork).orElse(Ancestors.NONE));
     }
 
     private RunSpec(
@@ -130,10 +139,10 @@ public record RunSpec(
             VerificationPolicy policy,
             long[] stateBytes,
             long[] memoryBytes,
-            Optional<Origin> origin,
             long tickLogBytes,
             byte[] resultSchema,
-            Optional<ScenarioFile.Reference> scenarioFile) {
+            Optional<ScenarioFile.Reference> scenarioFile,
+            Ancestors ancestors) {
         this(
                 graphId,
                 scenarioJson,
@@ -144,12 +153,13 @@ public record RunSpec(
                 policy.requiresTwoMachines(),
                 stateBytes,
                 memoryBytes,
-                origin,
+                Optional.empty(),
                 tickLogBytes,
                 policy.checksDeterminism(),
                 resultSchema,
                 policy.allowsDeferral(),
-                scenarioFile);
+                scenarioFile,
+                ancestors);
     }
 
     /** The keys of a scenario that the protocol interprets. */
@@ -181,6 +191,24 @@ public record RunSpec(
                 Optional.empty());
     }
 
+    /** Returns, for a fork, what governs the ticks before the fork. */
+    public Optional<Origin> origin() {
+        int index = ancestors.getCount() - 1;
+        return index < 0
+                ? Optional.empty()
+                : Optional.of(ancestors.origins().get(index).withSpec(ancestors.getSpec(index)));
+    }
+
+    /** Returns whether a run from tick 0 of release 0.3.0 or a later one started the lineage. No fork is older than that run. */
+    public boolean startsAfterThirdVersion() {
+        return StoredVersion.isAfterThirdVersion(getSpecAt(0).scenarioJson);
+    }
+
+    /** Returns whether a fork can have this spec as its last ancestor; see {@link Lineages}. */
+    public boolean allowsFork() {
+        return Lineages.isListed(ancestors.getCount() + 1) || startsAfterThirdVersion();
+    }
+
     public int getShardCount() {
         return stateBytes.length;
     }
@@ -202,10 +230,14 @@ public record RunSpec(
 
     /** Returns the last tick up to {@code lastTick} through which the lineage verifies before each commit, or -1. */
     public int findVerifiedTick(int lastTick) {
-        int sharedTick = Math.min(lastTick, getForkTick());
-        int inheritedTick =
-                origin.map(parent -> parent.spec().findVerifiedTick(sharedTick)).orElse(-1);
-        return inheritedTick == sharedTick && getPolicy().verifiesBeforeCommit() ? lastTick : inheritedTick;
+        int verifiedTick = -1;
+        for (Origin origin : ancestors.origins()) {
+            if (!origin.spec().getPolicy().verifiesBeforeCommit()) {
+                return verifiedTick;
+            }
+            verifiedTick = Math.min(lastTick, origin.tick());
+        }
+        return getPolicy().verifiesBeforeCommit() ? lastTick : verifiedTick;
     }
 
     /**
@@ -213,10 +245,8 @@ public record RunSpec(
      * irreproducible because its ticks were executed only once.
      */
     public boolean isReproducible() {
-        List<RunSpec> lineage = listLineage();
-        // No fork is older than the run from tick 0.
-        return StoredVersion.isAfterThirdVersion(lineage.getLast().scenarioJson)
-                && lineage.stream()
+        return startsAfterThirdVersion()
+                && streamStoredSpecs()
                         .allMatch(spec ->
                                 spec.modelJar.isEmpty() || spec.getPolicy().verifiesBeforeCommit());
     }
@@ -254,7 +284,7 @@ public record RunSpec(
 
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
     public int getForkTick() {
-        return origin.map(Origin::tick).orElse(-1);
+        return ancestors.getCount() == 0 ? -1 : ancestors.origins().getLast().tick();
     }
 
     /**
@@ -270,7 +300,7 @@ public record RunSpec(
     }
 
     private Optional<Origin> findUnresolvedOrigin() {
-        return origin.filter(
+        return origin().filter(
                 parent -> parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY));
     }
 
@@ -288,7 +318,7 @@ public record RunSpec(
 
     /** Returns the blobs of {@link #scenarioFile} in this spec and its ancestors. */
     public List<BlobRef> listScenarioFiles() {
-        return listLineage().stream()
+        return streamStoredSpecs()
                 .flatMap(spec -> spec.scenarioFile.stream())
                 .map(ScenarioFile.Reference::blob)
                 .toList();
@@ -296,28 +326,28 @@ public record RunSpec(
 
     /** Returns this spec and those of its ancestors, latest first. */
     public List<RunSpec> listLineage() {
-        var lineage = new ArrayList<RunSpec>();
-        for (RunSpec spec = this;
-                spec != null;
-                spec = spec.origin().map(Origin::spec).orElse(null)) {
-            lineage.add(spec);
-        }
-        return lineage;
+        var lineage = new ArrayList<>(ancestors.listSpecs());
+        lineage.add(this);
+        return lineage.reversed();
     }
 
     /** Returns the distinct model jars of this spec and of its ancestors. */
     public List<BlobRef> listModelJars() {
-        return listLineage().stream()
+        return streamStoredSpecs()
                 .flatMap(spec -> spec.modelJar().stream())
                 .distinct()
                 .toList();
     }
 
+    /** Like {@link #listLineage}, but cheaper: each ancestor lacks its own ancestors, and possibly its size estimates. */
+    Stream<RunSpec> streamStoredSpecs() {
+        return Stream.concat(Stream.of(this), ancestors.streamStoredSpecs());
+    }
+
     /** Returns the spec, this one or an ancestor's, under which {@code tick} is executed. */
     public RunSpec getSpecAt(int tick) {
-        return origin.filter(parent -> tick <= parent.tick())
-                .map(parent -> parent.spec().getSpecAt(tick))
-                .orElse(this);
+        int index = ancestors.findIndex(tick);
+        return index == ancestors.getCount() ? this : ancestors.getSpec(index);
     }
 
     /**
@@ -325,24 +355,46 @@ public record RunSpec(
      * scenario, so neither it nor an output part that it may have to replace crosses a fork point.
      */
     public int limitToScenario(int firstTick, int lastTick) {
-        return origin.filter(parent -> firstTick <= parent.tick())
-                .map(parent -> parent.spec().limitToScenario(firstTick, Math.min(lastTick, parent.tick())))
-                .orElse(lastTick);
+        int index = ancestors.findIndex(firstTick);
+        return index == ancestors.getCount()
+                ? lastTick
+                : Math.min(lastTick, ancestors.origins().get(index).tick());
     }
 
     RunSpec withOrigin(Origin newOrigin) {
-        return copyWith(Optional.of(newOrigin), tickLogBytes, resultSchema);
+        return withAncestors(Ancestors.createForFork(newOrigin));
+    }
+
+    RunSpec withAncestors(Ancestors value) {
+        return withAncestors(value, stateBytes, memoryBytes);
+    }
+
+    RunSpec withAncestors(Ancestors value, long[] newStateBytes, long[] newMemoryBytes) {
+        return new RunSpec(
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                finalTick,
+                snapshotTicks,
+                getPolicy(),
+                newStateBytes,
+                newMemoryBytes,
+                tickLogBytes,
+                resultSchema,
+                scenarioFile,
+                value);
     }
 
     public RunSpec withTickLogBytes(long logBytes) {
-        return copyWith(origin, logBytes, resultSchema);
+        return copyWith(logBytes, resultSchema);
     }
 
     public RunSpec withResultSchema(byte[] encodedSchema) {
-        return copyWith(origin, tickLogBytes, encodedSchema);
+        return copyWith(tickLogBytes, encodedSchema);
     }
 
-    private RunSpec copyWith(Optional<Origin> newOrigin, long logBytes, byte[] encodedSchema) {
+    private RunSpec copyWith(long logBytes, byte[] encodedSchema) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -353,10 +405,10 @@ public record RunSpec(
                 getPolicy(),
                 stateBytes,
                 memoryBytes,
-                newOrigin,
                 logBytes,
                 encodedSchema,
-                scenarioFile);
+                scenarioFile,
+                ancestors);
     }
 
     public boolean isResident() {
@@ -397,9 +449,10 @@ public record RunSpec(
                         getPolicy(),
                         stateBytes,
                         memoryBytes,
-                        origin,
                         tickLogBytes,
-                        resultSchema);
+                        resultSchema,
+                        Optional.empty(),
+                        ancestors);
     }
 
     RunSpec evictScenario() {
@@ -433,25 +486,18 @@ public record RunSpec(
                 getPolicy(),
                 stateBytes,
                 memoryBytes,
-                origin,
                 tickLogBytes,
                 schema,
-                Optional.of(file));
+                Optional.of(file),
+                ancestors);
     }
 
     /** Applies {@code change} to each spec of the lineage. Returns this instance if none changes. */
     @SuppressWarnings("ReferenceEquality") // An unchanged lineage keeps its instances.
     public RunSpec mapLineage(UnaryOperator<RunSpec> change) {
         RunSpec changed = change.apply(this);
-        Origin parent = changed.origin().orElse(null);
-        if (parent == null) {
-            return changed;
-        }
-        RunSpec ancestor = parent.spec().mapLineage(change);
-        return ancestor == parent.spec()
-                ? changed
-                : changed.withOrigin(
-                        new Origin(ancestor, parent.tick(), parent.executingRunId(), parent.parentRunId()));
+        Ancestors changedAncestors = ancestors.mapSpecs(change);
+        return changedAncestors == ancestors ? changed : changed.withAncestors(changedAncestors);
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history. */
@@ -470,9 +516,9 @@ public record RunSpec(
                 },
                 stateBytes,
                 memoryBytes,
-                origin,
                 tickLogBytes,
                 new byte[0],
-                scenarioFile);
+                scenarioFile,
+                ancestors);
     }
 }

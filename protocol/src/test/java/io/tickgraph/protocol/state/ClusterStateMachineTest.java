@@ -286,27 +286,55 @@ class ClusterStateMachineTest {
     }
 
     @Test
-    void longestForkChainStaysDecodable() {
-        var spec = new RunSpec(
+    void longForkChainStaysDecodable() {
+        RunRecord fork = forkRepeatedly(runId, 100);
+
+        RunSpec spec = MACHINE.decodeState(MACHINE.encodeState(fixture.state))
+                .findRun(fork.id())
+                .orElseThrow()
+                .getSpec();
+        assertEquals(101, spec.listLineage().size());
+        for (int tick = 1; tick <= 100; tick++) {
+            assertEquals(tick - 1, spec.getSpecAt(tick).getForkTick());
+            assertArrayEquals(new long[] {(tick - 1) / 10}, spec.getSpecAt(tick).stateBytes());
+            assertEquals(runId + tick, fork.getExecutingRunId(tick));
+        }
+    }
+
+    @Test
+    void limitsForkChainThatStartedBeforeTheFourthVersion() {
+        String scenarioJson = "{\"format_version\":3}";
+        long rootId = fixture.state.nextRunId();
+        fixture.applyCommand(new Command.SubmitRun("root", 0, createChainSpec(scenarioJson, 0), 3, Optional.empty()));
+
+        assertEquals(25, forkRepeatedly(rootId, 100).getSpec().ancestors().getCount());
+    }
+
+    /** Forks each run at its first own tick, and returns the last accepted fork. */
+    private RunRecord forkRepeatedly(long rootId, int maxForkCount) {
+        long parentId = rootId;
+        for (int tick = 0; tick < maxForkCount && parentId < fixture.state.nextRunId(); tick++, parentId++) {
+            fixture.updateRun(fixture.startRun(parentId), createCommit(tick, tick), createSnapshot(tick));
+            fixture.applyCommand(new Command.SubmitRun(
+                    "fork-" + tick, 0, createChainSpec("{}", tick / 10), 3, Optional.of(new Command.ForkPoint(parentId, tick))));
+        }
+        byte[] encoded = MACHINE.encodeState(fixture.state);
+        assertArrayEquals(encoded, MACHINE.encodeState(MACHINE.decodeState(encoded)));
+        return fixture.state.runs().getLast();
+    }
+
+    private static RunSpec createChainSpec(String scenarioJson, long stateBytes) {
+        return new RunSpec(
                 "graph",
-                "{}",
+                scenarioJson,
                 Optional.empty(),
                 new byte[0],
                 1000,
                 List.of(),
                 VerificationPolicy.SAMPLED,
-                new long[1],
+                new long[] {stateBytes},
                 new long[1],
                 Optional.empty());
-        long parentId = runId;
-        for (int tick = 0; parentId < fixture.state.nextRunId(); tick++, parentId++) {
-            fixture.updateRun(fixture.startRun(parentId), createCommit(tick, tick), createSnapshot(tick));
-            fixture.applyCommand(new Command.SubmitRun(
-                    "fork-" + tick, 0, spec, 3, Optional.of(new Command.ForkPoint(parentId, tick))));
-            byte[] encoded = MACHINE.encodeState(fixture.state);
-            assertArrayEquals(encoded, MACHINE.encodeState(MACHINE.decodeState(encoded)));
-        }
-        assertEquals(RunSpec.MAX_ANCESTOR_COUNT + 1, fixture.state.runs().size());
     }
 
     private long forkRun(long parentRunId, int tick) {

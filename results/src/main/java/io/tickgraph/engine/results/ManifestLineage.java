@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.engine.scenario.Lineages;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.engine.scenario.Scenario;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The keys of a manifest that hold the scenario of a run and, nested under {@code parent}, those of its ancestors. */
+/** The keys of a manifest that hold the scenario of a run and, nested under {@code parent}, those of its ancestors if {@link Lineages#isListed}. */
 final class ManifestLineage {
     private ManifestLineage() {}
 
@@ -16,9 +17,11 @@ final class ManifestLineage {
         target.put("seed", provenance.scenario().getSeed())
                 .put("model_hash", provenance.scenario().computeModelHash())
                 .set("scenario", JsonFiles.MAPPER.readTree(provenance.scenario().toJson()));
-        if (provenance.origin().isPresent()) {
-            target.put("fork_tick", provenance.origin().get().forkTick());
-            writeLineage(provenance.origin().get().parent(), target.putObject("parent"));
+        if (!provenance.ancestors().isEmpty()) {
+            target.put("fork_tick", provenance.getForkTick());
+            if (Lineages.isListed(provenance.ancestors().size())) {
+                writeLineage(provenance.getParent(), target.putObject("parent"));
+            }
         }
     }
 
@@ -27,6 +30,11 @@ final class ManifestLineage {
         Scenario scenario = Scenario.parseJson(source.path("scenario").toString());
         checkDerivedKey(source, "seed", Long.toString(scenario.getSeed()));
         checkDerivedKey(source, "model_hash", scenario.computeModelHash());
+        if (!Lineages.isListed(Lineages.countAncestors(scenario))) {
+            NavigableMap<Integer, Scenario> scenarios = Lineages.deriveLineage(scenario);
+            checkDerivedKey(source, "fork_tick", Integer.toString(scenarios.lastKey() - 1));
+            return scenarios;
+        }
         if (!source.has("parent")) {
             var scenarios = new TreeMap<Integer, Scenario>();
             scenarios.put(0, scenario);

@@ -2,40 +2,63 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 
-/** The inputs that determine a run's results. A scenario holds its model jar, if that is available. */
-public record Provenance(GraphManifest graph, Scenario scenario, Optional<Origin> origin) {
-    /** A fork shares the ticks {@code 0..forkTick} with {@code parent}. */
-    public record Origin(Provenance parent, int forkTick) {}
+/**
+ * The inputs that determine a run's results. A scenario holds its model jar, if that is available.
+ *
+ * @param ancestors those of a fork, earliest first
+ */
+public record Provenance(GraphManifest graph, Scenario scenario, List<Ancestor> ancestors) {
+    /** The scenario of the ticks after the previous ancestor's, up to {@code lastTick}. */
+    public record Ancestor(Scenario scenario, int lastTick) {}
 
     /** Describes a run that is not a fork. */
     public Provenance(GraphManifest graph, Scenario scenario) {
-        this(graph, scenario, Optional.empty());
+        this(graph, scenario, List.of());
     }
 
     /** The inverse of {@link #mapScenariosByFirstTick}. */
     public static Provenance createForLineage(
             GraphManifest graph, NavigableMap<Integer, Scenario> scenariosByFirstTick) {
-        var provenance = new Provenance(graph, scenariosByFirstTick.firstEntry().getValue());
+        var ancestors = new ArrayList<Ancestor>();
+        Scenario scenario = scenariosByFirstTick.firstEntry().getValue();
         for (var fork : scenariosByFirstTick.tailMap(1).entrySet()) {
-            provenance = provenance.createFork(fork.getKey() - 1, fork.getValue());
+            ancestors.add(new Ancestor(scenario, fork.getKey() - 1));
+            scenario = fork.getValue();
         }
-        return provenance;
+        return new Provenance(graph, scenario, List.copyOf(ancestors));
     }
 
     /** Describes the run that continues this one after {@code forkTick} under {@code forkScenario}. */
     public Provenance createFork(int forkTick, Scenario forkScenario) {
-        return new Provenance(graph, forkScenario, Optional.of(new Origin(this, forkTick)));
+        var extended = new ArrayList<>(ancestors);
+        extended.add(new Ancestor(scenario, forkTick));
+        return new Provenance(graph, forkScenario, List.copyOf(extended));
+    }
+
+    /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
+    public int getForkTick() {
+        return ancestors.isEmpty() ? -1 : ancestors.getLast().lastTick();
+    }
+
+    /** Describes the parent of a fork. */
+    public Provenance getParent() {
+        return new Provenance(graph, ancestors.getLast().scenario(), ancestors.subList(0, ancestors.size() - 1));
     }
 
     /** Returns the scenarios of the ancestors and of the run, by the first tick that each governs. */
     public NavigableMap<Integer, Scenario> mapScenariosByFirstTick() {
-        NavigableMap<Integer, Scenario> scenarios =
-                origin.map(fork -> fork.parent.mapScenariosByFirstTick()).orElseGet(TreeMap::new);
-        scenarios.put(origin.map(fork -> fork.forkTick + 1).orElse(0), scenario);
+        var scenarios = new TreeMap<Integer, Scenario>();
+        int firstTick = 0;
+        for (Ancestor ancestor : ancestors) {
+            scenarios.put(firstTick, ancestor.scenario());
+            firstTick = ancestor.lastTick() + 1;
+        }
+        scenarios.put(firstTick, scenario);
         return scenarios;
     }
 }

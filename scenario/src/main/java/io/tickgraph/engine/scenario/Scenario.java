@@ -48,7 +48,9 @@ public final class Scenario {
     private final String verifyMode;
     private final List<Integer> snapshotTicks;
     private final List<OutputFormat> outputFormats;
-    private final String json;
+
+    /** A fork computes it on demand, because it grows with the lineage. */
+    private volatile @Nullable String json;
 
     Scenario(Node.Table root, List<String> inlinedPaths, byte[] modelJar, StoredHistory history) {
         this.history = history;
@@ -72,7 +74,9 @@ public final class Scenario {
         if (settings.get("model").getKind() != Parameter.Kind.TABLE) {
             throw settings.get("model").createError("expected a [model] table with 'name' or 'jar'");
         }
-        json = formatJson(resolvedRoot, history, verifyMode);
+        if (history.ancestors().isEmpty()) {
+            var _ = toJson(); // Checks the size limit.
+        }
     }
 
     /** Reads a TOML file. Its paths are relative to its directory; those in overrides, to the working directory. */
@@ -137,7 +141,12 @@ public final class Scenario {
 
     /** Returns self-contained JSON that does not depend on key order, comments, file paths or top-level defaults. */
     public String toJson() {
-        return json;
+        String text = json;
+        if (text == null) {
+            text = formatJson(resolvedRoot, history, verifyMode);
+            json = text;
+        }
+        return text;
     }
 
     /** Returns the inputs that all releases have, which exclude the history and {@code transmission_method}. */
@@ -167,9 +176,9 @@ public final class Scenario {
                 root, inlinedPaths, modelJar, parent.history.createFork(history.version(), parent.resolvedRoot, tick));
     }
 
-    /** Restores the jar that {@link #toJson} omits. {@link ModelLoader} checks its hash. */
+    /** Restores the jar that {@link #toJson} omits, without copying it. {@link ModelLoader} checks its hash. */
     public Scenario withModelJar(byte[] content) {
-        return new Scenario(root, inlinedPaths, content.clone(), history);
+        return new Scenario(root, inlinedPaths, content, history);
     }
 
     public Scenario withModelJar(Path file) {
@@ -238,7 +247,7 @@ public final class Scenario {
 
     /** Returns the SHA-256 of the user's model jar in hexadecimal; empty for a built-in model. */
     public Optional<String> getModelJarSha256() {
-        Parameter hash = createModelParameters().get(JAR_HASH_KEY);
+        Parameter hash = new TrackedParameter(root).get("model").get(JAR_HASH_KEY);
         return hash.isPresent() ? Optional.of(hash.asString()) : Optional.empty();
     }
 
@@ -251,6 +260,10 @@ public final class Scenario {
     /** Returns the jar that {@code model.jar} named. It is empty for a built-in model and after {@link #parseJson}. */
     public byte[] getModelJar() {
         return modelJar.clone();
+    }
+
+    StoredHistory getHistory() {
+        return history;
     }
 
     TrackedParameter createModelParameters() {

@@ -98,11 +98,12 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
                         .toList());
     }
 
+    @SuppressWarnings("ReferenceEquality") // The scenarios of a lineage share their unchanged nodes.
     private static Node.Table computeDifference(Node.Table model, Node.Table successor) {
         var difference = new TreeMap<>(model.entries());
         successor.entries().forEach((key, value) -> {
             Node earlierValue = difference.putIfAbsent(key, new Node.Scalar(null, model.location()));
-            if (earlierValue != null && JsonNodes.formatJson(earlierValue).equals(JsonNodes.formatJson(value))) {
+            if (earlierValue == value || (earlierValue != null && JsonNodes.formatJson(earlierValue).equals(JsonNodes.formatJson(value)))) {
                 difference.remove(key);
             }
         });

@@ -1,5 +1,6 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -28,7 +29,10 @@ record ArchiveGateway(ClusterGateway cluster, ClusterBlobs blobs, ScenarioLoader
 
     @Override
     public RunRecord loadLineage(RunRecord run) {
-        return scenarios.loadLineage(run);
+        ScenarioLoader.checkLineageBytes(
+                run.getSpec().origin().map(RunSpec.Origin::spec).map(ScenarioLoader::sumLineageBytes).orElse(0L),
+                "Download its results instead of archiving it");
+        return run.withSpec(scenarios.loadSince(run.getSpec(), 0));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.engine.scenario.Lineages;
+import io.tickgraph.engine.scenario.AncestorChecks;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * Everything in a submission that executes model code.
  *
- * @param ancestorJsons for a fork, the scenarios of its shared ticks, latest first
+ * @param ancestorJsons for a fork, the scenarios of its shared ticks, latest first; only the parent's unless {@link Lineages#isListed}
  * @param absentVertexIds ids that the graph is known to lack
  */
 record ModelValidator(
@@ -47,45 +49,19 @@ record ModelValidator(
         Scenario scenario = Scenario.parseJson(scenarioJson, "submitted scenario");
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, getJar(scenario));
         Set<Long> requiredIds = new HashSet<>(listRequiredIds(model));
-        var ancestors = new ArrayList<ModelDefinition>();
-        for (int index = 0; index < ancestorJsons.size(); index++) {
-            Scenario ancestorScenario = Scenario.parseJson(ancestorJsons.get(index));
-            ModelDefinition ancestor = ModelLoader.loadModel(ancestorScenario, manifest, getJar(ancestorScenario));
-            if (index == 0) {
-                model.checkForkOf(ancestor);
-                listRequiredIds(ancestor).forEach(requiredIds::remove);
-            }
-            model.checkTablesOf(ancestor);
-            ancestors.add(ancestor);
+        if (!ancestorJsons.isEmpty()) {
+            Scenario parentScenario = Scenario.parseJson(ancestorJsons.getFirst());
+            ModelDefinition parent = ModelLoader.loadModel(parentScenario, manifest, getJar(parentScenario));
+            model.checkForkOf(parent);
+            listRequiredIds(parent).forEach(requiredIds::remove);
+            Stream<Scenario> earlierScenarios = Lineages.isListed(Lineages.countAncestors(scenario))
+                    ? ancestorJsons.stream().skip(1).map(Scenario::parseJson)
+                    : AncestorChecks.streamEarlierScenarios(model, parent, parentScenario);
+            earlierScenarios.forEach(ancestor -> AncestorChecks.checkAncestor(
+                    model, parent, ModelLoader.loadModel(ancestor, manifest, getJar(ancestor))));
         }
-        checkAddedTables(model, ancestors);
         model.checkVertexIds(id -> !absentVertexIds.contains(id));
         return new Result(RunSpecs.createSpec(engine, graph, scenario, getJar(scenario)), requiredIds);
-    }
-
-    /** The ticks between a table's removal and its return would look like ticks without events. */
-    private static void checkAddedTables(ModelDefinition model, List<ModelDefinition> ancestors) {
-        if (ancestors.isEmpty()) {
-            return;
-        }
-        Set<String> addedNames = new HashSet<>(listTableNames(model));
-        listTableNames(ancestors.getFirst()).forEach(addedNames::remove);
-        for (ModelDefinition ancestor : ancestors) {
-            for (String name : listTableNames(ancestor)) {
-                if (addedNames.contains(name)) {
-                    throw new InvalidInputException("A fork cannot add the output table '" + name
-                            + "' again, because an earlier fork removed it and its rows would have a gap."
-                            + " Fork at a tick that still had the table");
-                }
-            }
-        }
-    }
-
-    private static List<String> listTableNames(ModelDefinition model) {
-        return Stream.concat(
-                        model.rowTables().stream().map(RowTable::name),
-                        model.counterTables().stream().map(CounterTable::name))
-                .toList();
     }
 
     private byte[] getJar(Scenario scenario) {

@@ -24,7 +24,7 @@ final class RepeatedRequests {
     }
 
     /** {@code parent} is empty if run {@code parentRunId} does not exist any more. */
-    static void checkFork(RunRecord run, RunRequest request, long parentRunId, Optional<RunRecord> parent) {
+    static void checkFork(RunRecord run, RunRequest request, long parentRunId, Optional<RunSpec> parent) {
         RunSpec spec = run.getSpec();
         RunSpec.Origin origin = spec.origin().orElseThrow(() -> createInputConflict(run));
         int tick = Requests.requireKey("tick", request.tick());
@@ -33,7 +33,7 @@ final class RepeatedRequests {
                 (origin.parentRunId() == parentRunId || origin.parentRunId() == RunSpec.UNKNOWN_RUN_ID)
                         && origin.tick() == tick
                         && (request.graphId() == null || request.graphId().equals(spec.graphId())));
-        RunSpec base = parent.map(RunRecord::getSpec).orElse(origin.spec());
+        RunSpec base = parent.orElse(origin.spec());
         if (parent.isEmpty()
                 && origin.executingRunId() != parentRunId
                 && request.scenarioToml() == null

@@ -71,7 +71,7 @@ final class RunRoutes {
 
     /** Streams the scenarios, so that concurrent requests do not each hold a copy. */
     private void getInputs(Context context) throws IOException {
-        RunInputs inputs = scenarios.executeTask(readRun(context), RunViews::describeInputs);
+        RunInputs inputs = scenarios.describeInputs(readRun(context));
         ApiJson.MAPPER.writeValue(
                 context.contentType(ContentType.APPLICATION_JSON).outputStream(), inputs);
     }
@@ -117,7 +117,7 @@ final class RunRoutes {
             blobs.openBlob(segment.blob()).close(); // An error status is possible only before the body starts.
         }
         Function<TickSummary, CommittedTick> describeTick =
-                RunViews.createTickDescriber(scenarios.loadSince(run.getSpec().getSpecAt(lastTick), fromTick), engine);
+                RunViews.createTickDescriber(scenarios.loadSchemas(run.getSpec().getSpecAt(lastTick), fromTick), engine);
         // The array is closed only on success, so that a client cannot take a part of it for the whole.
         SequenceWriter writer = ApiJson.MAPPER
                 .writer()

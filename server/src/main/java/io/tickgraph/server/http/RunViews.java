@@ -1,5 +1,6 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.scenario.Scenario;
@@ -157,12 +158,13 @@ public final class RunViews {
     }
 
     public static RunInputs describeInputs(RunRecord run) {
+        boolean isListed = Lineages.isListed(run.getSpec().ancestors().getCount());
         return new RunInputs(
                 run.getSpec().graphId(),
                 indexSpecsByFirstTick(run).entrySet().stream()
                         .map(entry -> new RunInputs.Segment(
                                 entry.getKey(),
-                                entry.getValue().resolveScenarioJson(),
+                                isListed || entry.getKey() > run.getSpec().getForkTick() ? entry.getValue().resolveScenarioJson() : "",
                                 entry.getValue().modelJar().orElse(null),
                                 describeRunId(run.getExecutingRunId(entry.getKey())),
                                 entry.getValue().resultSchema()))
@@ -230,7 +232,7 @@ public final class RunViews {
                 isPending && event.mayDelayRun());
     }
 
-    /** The scenarios of the described ticks must be resident in {@code spec}. */
+    /** The plans of the described ticks must be resident in {@code spec}. */
     public static Function<TickSummary, CommittedTick> createTickDescriber(RunSpec spec, Engine engine) {
         var counterNamesByForkTick = new HashMap<Integer, List<String>>();
         return summary -> {

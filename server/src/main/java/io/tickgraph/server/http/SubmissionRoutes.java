@@ -1,5 +1,6 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.engine.scenario.Lineages;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.tickgraph.api.InvalidInputException;
@@ -98,17 +99,20 @@ final class SubmissionRoutes {
         // The parent of an existing fork may have been deleted, or may have become suspect.
         RunRecord run = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> runs.findRunByRequest(state, requestId))
-                .orElseGet(() -> scenarios.executeTask(
-                        runs.requireRun(state, parentRunId), parent -> queueFork(context, request, parent)));
+                .orElseGet(() -> scenarios.executeForkTask(
+                        runs.requireRun(state, parentRunId),
+                        Requests.requireKey("tick", request.tick()),
+                        parent -> queueFork(context, request, parent)));
         SubmissionChecks.checkRequester(Caller.getFrom(context), run);
-        Optional<RunRecord> parent = RunRepository.containsRun(state, parentRunId)
-                ? Optional.of(scenarios.loadLineage(runs.requireRun(state, parentRunId)))
+        Optional<RunSpec> parent = RunRepository.containsRun(state, parentRunId)
+                ? Optional.of(scenarios.loadScenario(runs.requireRun(state, parentRunId).getSpec()))
                 : Optional.empty();
-        RepeatedRequests.checkFork(scenarios.loadLineage(run), request, parentRunId, parent);
+        RepeatedRequests.checkFork(
+                run.withSpec(scenarios.loadSince(run.getSpec(), run.getSpec().getForkTick())), request, parentRunId, parent);
         finishSubmission(context, request, run);
     }
 
-    /** All scenarios of {@code parent} must be resident. */
+    /** {@code parent} is an argument of {@link ScenarioLoader#executeForkTask}. */
     private RunRecord queueFork(Context context, RunRequest request, RunRecord parent) {
         String graphId = parent.getSpec().graphId();
         if (request.graphId() != null && !request.graphId().equals(graphId)) {
@@ -126,17 +130,12 @@ final class SubmissionRoutes {
         var forkPoint = new Command.ForkPoint(parent.id(), tick);
         return queueRun(context, request, labels, Optional.of(forkPoint), state -> {
             RunSpec parentSpec = parent.getSpec();
-            List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
-            if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
-                throw new InvalidInputException("The fork would have " + ancestors.size() + " ancestors, the limit is "
-                        + RunSpec.MAX_ANCESTOR_COUNT + ". Fork an earlier run instead");
+            RunSpec origin = parentSpec.getSpecAt(tick);
+            if (!origin.allowsFork()) {
+                throw new InvalidInputException("A lineage that started before release 0.3.0 can have only "
+                        + Lineages.MAX_LISTED_ANCESTOR_COUNT + " ancestors. Fork an earlier run instead");
             }
-            long lineageBytes = ScenarioLoader.sumLineageBytes(ancestors.getFirst());
-            if (lineageBytes > ScenarioLoader.MAX_LINEAGE_BYTES) {
-                throw new InvalidInputException("The scenarios of the fork's ancestors have "
-                        + Math.ceilDiv(lineageBytes, 1 << 20) + " MiB, the limit is "
-                        + (ScenarioLoader.MAX_LINEAGE_BYTES >> 20) + " MiB. Fork an earlier run instead");
-            }
+            ScenarioLoader.checkLineageBytes(ScenarioLoader.sumListedBytes(origin), "Fork an earlier run instead");
             BlobRef modelJar = Optional.ofNullable(request.modelJar())
                     .or(parentSpec::modelJar)
                     .orElse(null);
@@ -145,7 +144,7 @@ final class SubmissionRoutes {
                     GraphRoutes.requireGraph(state, graphId),
                     scenario,
                     modelJar,
-                    ancestors,
+                    origin.listLineage(),
                     true);
         });
     }
@@ -261,7 +260,10 @@ final class SubmissionRoutes {
         var validator = new ModelValidator(
                 graph,
                 scenario.toJson(),
-                ancestors.stream().map(RunSpec::resolveScenarioJson).toList(),
+                ancestors.stream()
+                        .limit(Lineages.isListed(ancestors.size()) ? ancestors.size() : 1)
+                        .map(RunSpec::resolveScenarioJson)
+                        .toList(),
                 jars,
                 Set.of());
         ModelValidator.Result result = manifestBudget.executeTask(graph, () -> validator.validateModel(engine));
