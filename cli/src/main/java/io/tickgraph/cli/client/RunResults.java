@@ -1,7 +1,5 @@
 package io.tickgraph.cli.client;
 
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
@@ -35,10 +33,12 @@ import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.SnapshotBlob;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;

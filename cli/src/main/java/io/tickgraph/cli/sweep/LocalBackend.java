@@ -6,6 +6,7 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.engine.member.MemberWriter;
+import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.RunDetails;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
@@ -27,6 +28,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
 
     private final Graph graph;
     private final RunLabels labels;
+    private final StateStore states;
     private final int parallelism;
     private final LocalExecution.Host host;
     private final LocalVerifier verifier;
@@ -36,12 +38,14 @@ final class LocalBackend implements RunBackend, AutoCloseable {
             LocalExecution.ProgramFactory programs,
             Path graphDirectory,
             Path scratchDirectory,
+            StateStore states,
             SweepModels models,
             RunLabels labels,
             int runCount,
             @Nullable Integer requestedParallelism)
             throws IOException {
         this.labels = labels;
+        this.states = states;
         int coreCount = Runtime.getRuntime().availableProcessors();
         long budgetBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
@@ -53,7 +57,9 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 runCount,
                 Objects.requireNonNullElse(requestedParallelism, Math.clamp(budgetBytes / runBytes, 1, coreCount)));
         int threadsPerRun = Math.max(1, coreCount / parallelism);
-        try (var input = SweepGraph.openGraph(graphDirectory, scratchDirectory, models, threadsPerRun == 1)) {
+        // A state needs the same sharding in the next sweep, which may have another number of runs.
+        boolean mayMerge = threadsPerRun == 1 || states.sharesStates();
+        try (var input = SweepGraph.openGraph(graphDirectory, scratchDirectory, models, mayMerge)) {
             graph = Graph.load(input.directory());
         }
         models.checkSameGraph(graphDirectory, graph.getManifest());
@@ -70,7 +76,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     public void executeRun(RunTask task) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                attemptRun(task);
+                attemptRun(task, attempt == 1);
                 return;
             } catch (CorruptStateException exception) {
                 if (attempt == MAX_ATTEMPT_COUNT) {
@@ -84,18 +90,33 @@ final class LocalBackend implements RunBackend, AutoCloseable {
         }
     }
 
-    private void attemptRun(RunTask task) throws IOException {
-        LocalExecution execution = host.loadExecution(task.listLineage(), task.getForkTick());
+    @Override
+    public boolean lacksState(RunTask task) {
+        return states.lacksKeptState(task.createProvenance(graph.getManifest()));
+    }
+
+    @Override
+    public void releaseForkPoint(RunTask.ForkPoint point) {
+        states.deleteStates(point);
+    }
+
+    /** A repeated attempt restores no state, since that may be the cause of the difference. */
+    private void attemptRun(RunTask task, boolean restoresState) throws IOException {
+        Provenance provenance = task.createProvenance(graph.getManifest());
         var details = RunDetails.describeLocalRun(
                 labels.name(),
                 labels.owner(),
                 task.source().name(),
                 task.source().overrides());
-        new MemberWriter(execution, task.createProvenance(graph.getManifest()), details)
-                .writeResults(
-                        task.directory(),
-                        LocalVerifier.needsHashes(task.scenario()),
-                        hashes -> verifier.verifyRun(task, execution, hashes));
+        try (StateStore.Attempt attempt = states.startAttempt(provenance, task.forkCondition(), restoresState)) {
+            LocalExecution execution = host.loadExecution(provenance, attempt.getFirstFiles());
+            new MemberWriter(execution, details)
+                    .writeResults(
+                            task.directory(),
+                            LocalVerifier.needsHashes(task.scenario()),
+                            hashes -> verifier.verifyRun(execution, hashes, attempt.getSecondFiles()));
+            attempt.publishStates();
+        }
     }
 
     @Override

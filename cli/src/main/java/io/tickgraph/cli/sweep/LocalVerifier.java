@@ -4,6 +4,8 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.engine.member.ResultHashes;
+import io.tickgraph.engine.member.StateFiles;
+import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,19 +44,25 @@ final class LocalVerifier implements AutoCloseable {
     /**
      * Returns normally if each replay that the scenario's {@code verify} requires has {@code expectedHashes}.
      *
+     * @param states those of the second execution
      * @throws CorruptStateException if this machine is at fault, so that another attempt may succeed
      */
-    void verifyRun(RunTask task, LocalExecution firstExecution, long[] expectedHashes) throws IOException {
-        Scenario scenario = task.scenario();
+    void verifyRun(LocalExecution firstExecution, long[] expectedHashes, StateFiles states) throws IOException {
+        Provenance provenance = firstExecution.getProvenance();
+        Scenario scenario = provenance.scenario();
         if (scenario.replaysAll() || scenario.verifiesAll()) {
-            compareHashes(scenario, expectedHashes, openReplayProcess().replayRun(task, host.threadsPerRun()));
+            compareHashes(
+                    scenario, expectedHashes, openReplayProcess().replayRun(provenance, states, host.threadsPerRun()));
         } else if (scenario.prefersStandbys()) {
-            compareHashes(scenario, expectedHashes, replayBuiltInModel(task));
+            compareHashes(scenario, expectedHashes, replayBuiltInModel(provenance, states));
         }
         // A single shard has no other order that could reveal static state.
         if ((!scenario.replaysAll() || inputShardCount == 1)
                 && scenario.getModelJarSha256().filter(auditedJarHashes::add).isPresent()) {
-            compareHashes(scenario, expectedHashes, firstExecution.replayTicks(LocalRun.ShardOrder.DESCENDING));
+            compareHashes(
+                    scenario,
+                    expectedHashes,
+                    firstExecution.withoutCaptures().replayTicks(LocalRun.ShardOrder.DESCENDING));
         }
     }
 
@@ -69,10 +77,9 @@ final class LocalVerifier implements AutoCloseable {
      * A built-in model is deterministic, so it needs no cross-checks, and no JVM with a heap and a graph of its own. It is
      * configured again, because its tables are computed too.
      */
-    private long[] replayBuiltInModel(RunTask task) throws IOException {
+    private long[] replayBuiltInModel(Provenance provenance, StateFiles states) throws IOException {
         try {
-            return host.loadExecution(task.listLineage(), task.getForkTick())
-                    .replayTicks(LocalRun.ShardOrder.ASCENDING);
+            return host.loadExecution(provenance, states).replayTicks(LocalRun.ShardOrder.ASCENDING);
         } catch (RuntimeException failure) {
             host.graph().checkUnchanged();
             throw new CorruptStateException("The second execution failed where the first did not: " + failure);

@@ -5,6 +5,9 @@ import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.engine.member.ResultHashes;
+import io.tickgraph.engine.member.StateFiles;
+import io.tickgraph.engine.results.Provenance;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
@@ -17,12 +20,15 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * The second JVM of a local sweep, which replays the runs of a jar, and those with {@code verify = "all"}. It maps the user's graph, serves each
@@ -43,18 +49,58 @@ final class ReplayProcess implements AutoCloseable {
     /** Completes with the description of the process's exit, after its last response. */
     private final CompletableFuture<String> exit = new CompletableFuture<>();
 
-    record Inputs(String scenarioJson, byte[] modelJar) {
-        private Inputs(Scenario scenario) {
-            this(scenario.toJson(), scenario.getModelJar());
+    /**
+     * @param scenarioJsons a fork's parent, if any, and then the run itself. The earlier ancestors are derived
+     * @param captureTicks the tick of each state to save, by the path of its file
+     */
+    record Request(
+            long id,
+            List<String> scenarioJsons,
+            int forkTick,
+            Map<String, byte[]> jarsBySha256,
+            List<String> sourcePaths,
+            Map<String, Integer> captureTicks,
+            int threadCount) {
+        private static Request create(long id, Provenance provenance, StateFiles states, int threadCount) {
+            var jars = new HashMap<String, byte[]>();
+            List<Scenario> lineage =
+                    List.copyOf(provenance.mapScenariosByFirstTick().values());
+            lineage.forEach(scenario -> scenario.getModelJarSha256()
+                    .ifPresent(hash -> jars.computeIfAbsent(hash, _ -> scenario.getModelJar())));
+            return new Request(
+                    id,
+                    lineage.stream()
+                            .skip(Math.max(0, lineage.size() - 2))
+                            .map(Scenario::toJson)
+                            .toList(),
+                    provenance.getForkTick(),
+                    jars,
+                    states.sources().stream().map(Path::toString).toList(),
+                    states.captures().stream()
+                            .collect(Collectors.toMap(
+                                    capture -> capture.file().toString(), StateFiles.Capture::lastTick)),
+                    threadCount);
         }
 
-        private Scenario parseScenario() {
-            return Scenario.parseJson(scenarioJson).withModelJar(modelJar);
+        private LocalExecution loadExecution(Graph graph) throws IOException {
+            var scenarios = new TreeMap<Integer, Scenario>();
+            if (forkTick >= 0) {
+                scenarios.putAll(Lineages.deriveLineage(Scenario.parseJson(scenarioJsons.getFirst())));
+            }
+            scenarios.put(forkTick + 1, Scenario.parseJson(scenarioJsons.getLast()));
+            scenarios.replaceAll((_, scenario) -> scenario.getModelJarSha256()
+                    .map(jarsBySha256::get)
+                    .map(scenario::withModelJar)
+                    .orElse(scenario));
+            var states = new StateFiles(
+                    sourcePaths.stream().map(Path::of).toList(),
+                    captureTicks.entrySet().stream()
+                            .map(entry -> new StateFiles.Capture(Path.of(entry.getKey()), entry.getValue()))
+                            .toList());
+            return new LocalExecution.Host(new ShardedEngine()::createProgram, graph, threadCount)
+                    .loadExecution(Provenance.createForLineage(graph.getManifest(), scenarios), states);
         }
     }
-
-    /** {@code lineage} holds a fork's parent, if any, and then the run itself. */
-    record Request(long id, List<Inputs> lineage, int forkTick, int threadCount) {}
 
     /** {@code error} is empty after a success. */
     record Response(long id, long[] tickHashes, String error, boolean isCorruption) {}
@@ -70,10 +116,9 @@ final class ReplayProcess implements AutoCloseable {
         Thread.ofPlatform().daemon().name("replay-responses").start(this::receiveResponses);
     }
 
-    /** Executes {@code task} and returns its {@link ResultHashes}. */
-    long[] replayRun(RunTask task, int threadCount) throws IOException {
-        List<Inputs> lineage = task.listLineage().stream().map(Inputs::new).toList();
-        var request = new Request(requestCount.incrementAndGet(), lineage, task.getForkTick(), threadCount);
+    /** Executes a run and returns its {@link ResultHashes}. Each capture of {@code states} is due at its last tick. */
+    long[] replayRun(Provenance provenance, StateFiles states, int threadCount) throws IOException {
+        Request request = Request.create(requestCount.incrementAndGet(), provenance, states, threadCount);
         var response = new CompletableFuture<Response>();
         responsesById.put(request.id(), response);
         try {
@@ -147,14 +192,7 @@ final class ReplayProcess implements AutoCloseable {
             if (!graph.getManifest().contentHash().equals(expectedContentHash)) {
                 throw new IOException("The graph directory was replaced during the sweep");
             }
-            long[] tickHashes = new LocalExecution.Host(
-                            new ShardedEngine()::createProgram, graph, request.threadCount())
-                    .loadExecution(
-                            request.lineage().stream()
-                                    .map(Inputs::parseScenario)
-                                    .toList(),
-                            request.forkTick())
-                    .replayTicks(LocalRun.ShardOrder.DESCENDING);
+            long[] tickHashes = request.loadExecution(graph).replayTicks(LocalRun.ShardOrder.DESCENDING);
             return new Response(request.id(), tickHashes, "", false);
         } catch (IOException | RuntimeException | Error failure) {
             return new Response(

@@ -11,6 +11,14 @@ interface RunBackend {
     /** Blocks until the results are in the task's directory; writes {@code manifest.json} last. Thread-safe and interruptible. */
     void executeRun(RunTask task) throws IOException;
 
+    /** Returns whether the completed {@code task} must be executed again, because the sweep keeps its final state. */
+    default boolean lacksState(RunTask task) {
+        return false;
+    }
+
+    /** Frees what only the forks at {@code point} needed, all of which have completed. */
+    default void releaseForkPoint(RunTask.ForkPoint point) {}
+
     /** Returns the cause for each task, by its hash, whose results were found suspect after its run had completed. */
     default Map<String, String> findSuspectTasks() throws IOException {
         return Map.of();

@@ -40,9 +40,21 @@ final class RunStore {
         String origin = forkPoint
                 .map(point -> point.parent().hash() + "@" + point.tick())
                 .orElse("");
+        List<Provenance.Ancestor> ancestors = forkPoint
+                .map(point -> List.of(new Provenance.Ancestor(point.parent().scenario(), point.tick())))
+                .orElse(List.of());
+        return createTask(scenario, forkPoint, ancestors, origin, source);
+    }
+
+    private RunTask createTask(
+            Scenario scenario,
+            Optional<RunTask.ForkPoint> forkPoint,
+            List<Provenance.Ancestor> ancestors,
+            String origin,
+            ScenarioSource source) {
         String hash = DigestUtils.sha256Hex(String.join("\n", sharedInputs, origin, scenario.toJson()))
                 .substring(0, HASH_LENGTH);
-        return new RunTask(scenario, forkPoint, hash, directory.resolve(hash), source);
+        return new RunTask(scenario, forkPoint, ancestors, hash, directory.resolve(hash), source, Optional.empty());
     }
 
     /** A run counts as missing if any of its files was altered or deleted, or if they are those of another run. */

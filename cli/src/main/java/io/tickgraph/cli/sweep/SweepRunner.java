@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,22 +92,29 @@ public final class SweepRunner {
                 var progressBar = ProgressBar.createForRuns("run");
                 return cluster.isSpecified()
                         ? executeOnCluster(sweep, models, store, directory, progressBar)
-                        : executeLocally(sweep, models, store, directory, progressBar);
+                        : executeLocally(sweep, models, store, directory, progressBar, outputDirectory);
             }
         }
     }
 
     private Results executeLocally(
-            Sweep sweep, SweepModels models, RunStore store, SweepDirectory directory, ProgressBar progressBar)
+            Sweep sweep,
+            SweepModels models,
+            RunStore store,
+            SweepDirectory directory,
+            ProgressBar progressBar,
+            Path outputDirectory)
             throws IOException {
-        try (var backend = new LocalBackend(
-                new ShardedEngine()::createProgram,
-                graphDirectory,
-                store.getScratchDirectory(),
-                models,
-                labels.parseLabels(),
-                sweep.countRuns(),
-                parallelRunCount)) {
+        try (var states = new StateStore(outputDirectory, models.getGraph().contentHash(), false, Optional.empty());
+                var backend = new LocalBackend(
+                        new ShardedEngine()::createProgram,
+                        graphDirectory,
+                        store.getScratchDirectory(),
+                        states,
+                        models,
+                        labels.parseLabels(),
+                        sweep.countRuns(),
+                        parallelRunCount)) {
             return executeSweep(sweep, models, store, directory, backend, progressBar);
         }
     }

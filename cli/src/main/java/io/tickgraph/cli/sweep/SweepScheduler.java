@@ -18,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,11 +60,16 @@ final class SweepScheduler {
 
     /** Returns the runs, indexed by group, variant and replicate. */
     List<List<List<SweepRun>>> executeRuns() {
+        var queue = new LinkedBlockingDeque<Runnable>();
+        int threadCount = backend.getParallelism();
         try (progressBar;
-                ExecutorService executor = Executors.newFixedThreadPool(backend.getParallelism())) {
+                var executor = new ThreadPoolExecutor(threadCount, threadCount, 0, TimeUnit.SECONDS, queue)) {
+            executor.prestartAllCoreThreads();
+            // Forks precede further parents, so that few saved states exist at a time.
+            Executor variantExecutor = sweep.forkRule().isPresent() ? queue::addFirst : executor;
             progressBar.setProgress(0, runCount);
             var groups = sweep.groups().stream()
-                    .map(group -> scheduleGroup(group, executor))
+                    .map(group -> scheduleGroup(group, executor, variantExecutor))
                     .toList();
             try {
                 completion.join();
@@ -90,7 +97,8 @@ final class SweepScheduler {
         return executionsByHash.size() - executedCount.get();
     }
 
-    private List<List<CompletableFuture<SweepRun>>> scheduleGroup(Sweep.Group group, Executor executor) {
+    private List<List<CompletableFuture<SweepRun>>> scheduleGroup(
+            Sweep.Group group, Executor executor, Executor variantExecutor) {
         List<List<CompletableFuture<SweepRun>>> runsByVariant = new ArrayList<>();
         group.variants().forEach(_ -> runsByVariant.add(new ArrayList<>()));
         IntStream.range(0, sweep.replicateCount()).forEach(replicate -> {
@@ -103,7 +111,8 @@ final class SweepScheduler {
                 runsByVariant
                         .get(index)
                         .add(forkPoint
-                                .thenApplyAsync(point -> executeVariant(group, variant, replicate, point), executor)
+                                .thenApplyAsync(
+                                        point -> executeVariant(group, variant, replicate, point), variantExecutor)
                                 .whenComplete((_, failure) -> {
                                     if (failure == null) {
                                         recordCompletion();
@@ -112,6 +121,9 @@ final class SweepScheduler {
                                     }
                                 }));
             }
+            var _ = CompletableFuture.allOf(
+                            runsByVariant.stream().map(List::getLast).toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> forkPoint.join().ifPresent(backend::releaseForkPoint));
         });
         return runsByVariant;
     }
@@ -127,10 +139,17 @@ final class SweepScheduler {
     private Optional<RunTask.ForkPoint> executeParent(Sweep.Group group, int replicate) {
         RunTask parent = createParentTask(group, replicate);
         try {
-            executeOnce(parent);
             OptionalInt forkTick = switch (sweep.forkRule().orElseThrow()) {
-                case Sweep.ForkAtTick _ -> OptionalInt.of(group.forkTick());
-                case Sweep.ForkAtThreshold rule -> findThresholdTick(parent, models.getCounters(group.parent()), rule);
+                case Sweep.ForkAtTick _ -> {
+                    executeOnce(parent.withForkCondition(totals -> totals.tick() == group.forkTick()));
+                    yield OptionalInt.of(group.forkTick());
+                }
+                case Sweep.ForkAtThreshold rule -> {
+                    List<Counter> counters = models.getCounters(group.parent());
+                    Predicate<long[]> isReached = createThresholdTest(counters, rule);
+                    executeOnce(parent.withForkCondition(totals -> isReached.test(totals.counters())));
+                    yield findThresholdTick(parent, counters, isReached);
+                }
             };
             return forkTick.stream()
                     .mapToObj(tick -> new RunTask.ForkPoint(parent, tick))
@@ -190,7 +209,7 @@ final class SweepScheduler {
             return;
         }
         try {
-            if (!store.isComplete(task, models.getGraph())) {
+            if (!store.isComplete(task, models.getGraph()) || backend.lacksState(task)) {
                 store.deleteRemnants(task, tableFileNames);
                 backend.executeRun(task);
                 executedCount.incrementAndGet();
@@ -203,16 +222,21 @@ final class SweepScheduler {
         }
     }
 
-    private static OptionalInt findThresholdTick(RunTask parent, List<Counter> counters, Sweep.ForkAtThreshold rule)
-            throws IOException {
+    private static Predicate<long[]> createThresholdTest(List<Counter> counters, Sweep.ForkAtThreshold rule) {
         List<String> names = SweepModels.listNames(counters);
         int[] indexes = rule.counters().stream()
                 .mapToInt(name -> names.indexOf(name.asString()))
                 .distinct()
                 .toArray();
+        return values ->
+                Arrays.stream(indexes).mapToLong(index -> values[index]).sum() >= rule.threshold();
+    }
+
+    private static OptionalInt findThresholdTick(RunTask parent, List<Counter> counters, Predicate<long[]> isReached)
+            throws IOException {
         IntStream.Builder matchingTicks = IntStream.builder();
         TicksReader.readTicks(parent.directory(), counters, parent.scenario().getFinalTick(), (tick, _, values) -> {
-            if (Arrays.stream(indexes).mapToLong(index -> values[index]).sum() >= rule.threshold()) {
+            if (isReached.test(values)) {
                 matchingTicks.add(tick);
             }
         });

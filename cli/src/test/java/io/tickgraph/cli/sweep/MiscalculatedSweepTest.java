@@ -198,8 +198,9 @@ class MiscalculatedSweepTest {
                     ScenarioSource.NONE);
         }
         SweepModels models = SweepModels.validateSweep(sweep, graph);
-        try (var backend =
-                new LocalBackend(programs, graphDirectory, output.resolve("merged"), models, RunLabels.NONE, 1, 1)) {
+        try (var states = new StateStore(output, graph.contentHash(), false, Optional.empty());
+                var backend = new LocalBackend(
+                        programs, graphDirectory, output.resolve("merged"), states, models, RunLabels.NONE, 1, 1)) {
             backend.executeRun(task);
         }
         return Files.readString(task.directory().resolve("ticks.csv"))

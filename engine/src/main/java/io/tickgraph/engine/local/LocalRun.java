@@ -14,6 +14,8 @@ import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -68,6 +70,25 @@ public final class LocalRun implements AutoCloseable {
         runStateHash = hashRunState();
         pool.runTasks(
                 executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
+    }
+
+    /** Creates a run that continues the result of {@link #writeState} as a fork under {@code program}. */
+    public static LocalRun restoreAsFork(
+            ShardProgram program,
+            List<MemorySegment> shardFiles,
+            int threadCount,
+            ShardOrder order,
+            DataInputStream input)
+            throws IOException {
+        var run = new LocalRun(program, shardFiles, threadCount, order);
+        try {
+            run.readState(input);
+            run.inheritGlobals(program);
+            return run;
+        } catch (IOException | RuntimeException | Error failure) {
+            run.close();
+            throw failure;
+        }
     }
 
     /** Maps the shard files of a graph directory into {@code arena}, in shard order. */
@@ -161,6 +182,40 @@ public final class LocalRun implements AutoCloseable {
     /** Continues after the last executed tick as a fork under {@code program}. */
     public void continueAsFork(ShardProgram program) {
         pool.runTasks(executors.length, shard -> reloadShard(shard, program));
+        inheritGlobals(program);
+    }
+
+    /** Writes everything that the ticks after the last executed one depend on. Only this release can read it. */
+    public void writeState(DataOutputStream output) throws IOException {
+        output.writeInt(nextTick);
+        ArrayStreams.writeBytes(output, plan.encodePlan());
+        ArrayStreams.writeLongs(output, globals);
+        ArrayStreams.writeLongs(output, digests);
+        ArrayStreams.writeInts(output, nextWakeTicks);
+        sentBatches.writeOutboxes(output);
+        for (ShardExecutor executor : executors) {
+            try (StateCapture capture = executor.captureState(false)) {
+                capture.writeTo(output);
+            }
+        }
+        verifyOutboxes();
+        verifyRunState();
+    }
+
+    private void readState(DataInputStream input) throws IOException {
+        nextTick = input.readInt();
+        plan = DeclaredPlan.decodePlan(ArrayStreams.readBytes(input));
+        globals = ArrayStreams.readLongs(input);
+        System.arraycopy(ArrayStreams.readLongs(input), 0, digests, 0, digests.length);
+        System.arraycopy(ArrayStreams.readInts(input), 0, nextWakeTicks, 0, nextWakeTicks.length);
+        runStateHash = hashRunState();
+        sentBatches = SentBatches.readOutboxes(input, executors.length);
+        for (ShardExecutor executor : executors) {
+            executor.restoreState(input);
+        }
+    }
+
+    private void inheritGlobals(ShardProgram program) {
         replaceGlobals(program.getGlobalPlan().inheritGlobals(plan, globals, nextTick - 1));
         plan = program.getGlobalPlan();
     }

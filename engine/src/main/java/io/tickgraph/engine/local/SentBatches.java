@@ -3,6 +3,10 @@ package io.tickgraph.engine.local;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.memory.Checksums;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -56,6 +60,29 @@ final class SentBatches {
             for (int index = 0; index < destinations.length; index++) {
                 entries[positions[destinations[index]]++] = (outboxIndex << BATCH_INDEX_BITS) | index;
             }
+        }
+    }
+
+    static SentBatches readOutboxes(DataInput input, int shardCount) throws IOException {
+        var outboxes = new ArrayList<Outbox>();
+        for (int count = input.readInt(); count > 0; count--) {
+            outboxes.add(new Outbox(
+                    input.readInt(),
+                    new BatchSet(
+                            ArrayStreams.readBytes(input),
+                            ArrayStreams.readInts(input),
+                            ArrayStreams.readInts(input))));
+        }
+        return new SentBatches(outboxes, shardCount);
+    }
+
+    void writeOutboxes(DataOutput output) throws IOException {
+        output.writeInt(outboxes.size());
+        for (Outbox outbox : outboxes) {
+            output.writeInt(outbox.sourceShard);
+            ArrayStreams.writeBytes(output, outbox.batches.data());
+            ArrayStreams.writeInts(output, outbox.batches.peers());
+            ArrayStreams.writeInts(output, outbox.batches.offsets());
         }
     }
 

@@ -99,6 +99,7 @@ public record Ancestors(List<RunSpec.Origin> origins) {
         RunSpec estimates = origins.get(estimateIndex).spec();
         return origins.get(index)
                 .spec()
-                .withAncestors(new Ancestors(origins.subList(0, index)), estimates.stateBytes(), estimates.memoryBytes());
+                .withAncestors(
+                        new Ancestors(origins.subList(0, index)), estimates.stateBytes(), estimates.memoryBytes());
     }
 }

@@ -30,7 +30,10 @@ public final class EncodedSizes {
                         run.lifecycle().failure(),
                         run.lifecycle().getStallReason()))
                 + sumTextBytes(labels.source().overrides())
-                + run.getSpec().streamStoredSpecs().mapToLong(EncodedSizes::estimateSpecBytes).sum()
+                + run.getSpec()
+                        .streamStoredSpecs()
+                        .mapToLong(EncodedSizes::estimateSpecBytes)
+                        .sum()
                 + run.getHistory().estimateResidentBytes()
                 + run.getHistory().storedSegments().size() * (BLOB_BYTES + 4 * INTEGER_BYTES)
                 + progress.frontier().map(EncodedSizes::estimateFrontierBytes).orElse(0L)

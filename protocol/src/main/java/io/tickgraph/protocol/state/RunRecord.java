@@ -130,7 +130,9 @@ public record RunRecord(
     public long getExecutingRunId(int tick) {
         Ancestors ancestors = getSpec().ancestors();
         int index = ancestors.findIndex(tick);
-        return index == ancestors.getCount() ? id : ancestors.origins().get(index).executingRunId();
+        return index == ancestors.getCount()
+                ? id
+                : ancestors.origins().get(index).executingRunId();
     }
 
     /** Returns the last tick up to which the artifacts hold every output row. */

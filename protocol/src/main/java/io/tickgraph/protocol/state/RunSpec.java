@@ -1,8 +1,7 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.Lineages;
-import java.util.stream.Stream;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.engine.scenario.VerificationPolicy;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The immutable inputs of a run.
@@ -300,8 +300,8 @@ public record RunSpec(
     }
 
     private Optional<Origin> findUnresolvedOrigin() {
-        return origin().filter(
-                parent -> parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY));
+        return origin().filter(parent ->
+                parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY));
     }
 
     /** Returns the specs of the ticks from {@code firstTick} on, and those that {@link #resolveScenarioJson} reads for them. */

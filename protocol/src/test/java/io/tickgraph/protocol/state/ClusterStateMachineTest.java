@@ -316,7 +316,11 @@ class ClusterStateMachineTest {
         for (int tick = 0; tick < maxForkCount && parentId < fixture.state.nextRunId(); tick++, parentId++) {
             fixture.updateRun(fixture.startRun(parentId), createCommit(tick, tick), createSnapshot(tick));
             fixture.applyCommand(new Command.SubmitRun(
-                    "fork-" + tick, 0, createChainSpec("{}", tick / 10), 3, Optional.of(new Command.ForkPoint(parentId, tick))));
+                    "fork-" + tick,
+                    0,
+                    createChainSpec("{}", tick / 10),
+                    3,
+                    Optional.of(new Command.ForkPoint(parentId, tick))));
         }
         byte[] encoded = MACHINE.encodeState(fixture.state);
         assertArrayEquals(encoded, MACHINE.encodeState(MACHINE.decodeState(encoded)));

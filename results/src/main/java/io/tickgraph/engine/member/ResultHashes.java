@@ -24,7 +24,7 @@ public final class ResultHashes implements OutputSink {
     public void addTick(TickTotals totals) {
         outputHash = 0;
         for (byte[] output : totals.outputs()) {
-            OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, this);
+            OutputDecoder.decodeOutput(execution.getSchemaAt(totals.tick()), totals.tick(), output, this);
         }
         registeredGroupHashes.clear();
         hashes.add(hashValues(Hashing.mix64(totals.digest()) + outputHash, totals.counters()));

@@ -1,8 +1,8 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.engine.scenario.Lineages;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.InputChecks;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
@@ -35,7 +36,7 @@ class ResultHashesTest {
         new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 2000, 8, 1)).writeGraph(directory.resolve("graph"));
         try (Graph graph = Graph.open(directory.resolve("graph"))) {
             LocalExecution execution = new LocalExecution.Host(new ShardedEngine()::createProgram, graph, 1)
-                    .loadExecution(List.of(SCENARIO), -1);
+                    .loadExecution(new Provenance(graph.getManifest(), SCENARIO));
             var outputs = new ArrayList<byte[]>();
             execution.executeTicks(LocalRun.ShardOrder.ASCENDING, totals -> outputs.addAll(totals.outputs()));
             long expectedHash = hashOutputs(execution, outputs);

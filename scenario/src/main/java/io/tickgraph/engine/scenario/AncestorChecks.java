@@ -21,7 +21,8 @@ public final class AncestorChecks {
         return listTableNames(parent).containsAll(listTableNames(fork))
                         && listCounterNames(parent).containsAll(listCounterNames(fork))
                 ? Stream.empty()
-                : Lineages.deriveLineage(parentScenario).reversed().values().stream().skip(1);
+                : Lineages.deriveLineage(parentScenario).reversed().values().stream()
+                        .skip(1);
     }
 
     /** Also refuses a table that returns, because the ticks since its removal would look like ticks without events. */

@@ -103,7 +103,9 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         var difference = new TreeMap<>(model.entries());
         successor.entries().forEach((key, value) -> {
             Node earlierValue = difference.putIfAbsent(key, new Node.Scalar(null, model.location()));
-            if (earlierValue == value || (earlierValue != null && JsonNodes.formatJson(earlierValue).equals(JsonNodes.formatJson(value)))) {
+            if (earlierValue == value
+                    || (earlierValue != null
+                            && JsonNodes.formatJson(earlierValue).equals(JsonNodes.formatJson(value)))) {
                 difference.remove(key);
             }
         });

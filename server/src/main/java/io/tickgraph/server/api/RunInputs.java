@@ -2,11 +2,11 @@ package io.tickgraph.server.api;
 
 import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**

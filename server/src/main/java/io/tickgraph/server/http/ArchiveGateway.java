@@ -1,10 +1,10 @@
 package io.tickgraph.server.http;
 
-import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.server.archive.ArchiveCluster;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -30,7 +30,11 @@ record ArchiveGateway(ClusterGateway cluster, ClusterBlobs blobs, ScenarioLoader
     @Override
     public RunRecord loadLineage(RunRecord run) {
         ScenarioLoader.checkLineageBytes(
-                run.getSpec().origin().map(RunSpec.Origin::spec).map(ScenarioLoader::sumLineageBytes).orElse(0L),
+                run.getSpec()
+                        .origin()
+                        .map(RunSpec.Origin::spec)
+                        .map(ScenarioLoader::sumLineageBytes)
+                        .orElse(0L),
                 "Download its results instead of archiving it");
         return run.withSpec(scenarios.loadSince(run.getSpec(), 0));
     }

@@ -1,19 +1,16 @@
 package io.tickgraph.server.http;
 
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.AncestorChecks;
-import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.scenario.AncestorChecks;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.server.api.RunSpecs;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

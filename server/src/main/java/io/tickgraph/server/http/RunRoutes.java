@@ -116,8 +116,8 @@ final class RunRoutes {
         for (TickHistory.Segment segment : history.listSegments(fromTick, lastTick)) {
             blobs.openBlob(segment.blob()).close(); // An error status is possible only before the body starts.
         }
-        Function<TickSummary, CommittedTick> describeTick =
-                RunViews.createTickDescriber(scenarios.loadSchemas(run.getSpec().getSpecAt(lastTick), fromTick), engine);
+        Function<TickSummary, CommittedTick> describeTick = RunViews.createTickDescriber(
+                scenarios.loadSchemas(run.getSpec().getSpecAt(lastTick), fromTick), engine);
         // The array is closed only on success, so that a client cannot take a part of it for the whole.
         SequenceWriter writer = ApiJson.MAPPER
                 .writer()

@@ -1,8 +1,8 @@
 package io.tickgraph.server.http;
 
-import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.protocol.NodeIdentity;
@@ -164,7 +164,9 @@ public final class RunViews {
                 indexSpecsByFirstTick(run).entrySet().stream()
                         .map(entry -> new RunInputs.Segment(
                                 entry.getKey(),
-                                isListed || entry.getKey() > run.getSpec().getForkTick() ? entry.getValue().resolveScenarioJson() : "",
+                                isListed || entry.getKey() > run.getSpec().getForkTick()
+                                        ? entry.getValue().resolveScenarioJson()
+                                        : "",
                                 entry.getValue().modelJar().orElse(null),
                                 describeRunId(run.getExecutingRunId(entry.getKey())),
                                 entry.getValue().resultSchema()))

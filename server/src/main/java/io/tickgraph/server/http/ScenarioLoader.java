@@ -1,14 +1,14 @@
 package io.tickgraph.server.http;
 
+import io.javalin.http.FailedDependencyResponse;
+import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.StoredVersion;
-import io.tickgraph.server.api.RunInputs;
-import io.javalin.http.FailedDependencyResponse;
-import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.ScenarioFile;
+import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
 import java.io.IOException;
@@ -105,8 +105,8 @@ final class ScenarioLoader {
 
     private static RunSpec loadRange(
             RunSpec spec, int firstForkTick, int lastForkTick, Function<BlobRef, ScenarioFile> reader) {
-        return spec.mapLineage(other ->
-                other.isResident() || other.getForkTick() < firstForkTick || other.getForkTick() > lastForkTick
+        return spec.mapLineage(
+                other -> other.isResident() || other.getForkTick() < firstForkTick || other.getForkTick() > lastForkTick
                         ? other
                         : other.loadScenario(
                                 reader.apply(other.scenarioFile().orElseThrow().blob())));

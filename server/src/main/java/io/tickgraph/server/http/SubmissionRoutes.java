@@ -1,10 +1,10 @@
 package io.tickgraph.server.http;
 
-import io.tickgraph.engine.scenario.Lineages;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -105,10 +105,14 @@ final class SubmissionRoutes {
                         parent -> queueFork(context, request, parent)));
         SubmissionChecks.checkRequester(Caller.getFrom(context), run);
         Optional<RunSpec> parent = RunRepository.containsRun(state, parentRunId)
-                ? Optional.of(scenarios.loadScenario(runs.requireRun(state, parentRunId).getSpec()))
+                ? Optional.of(scenarios.loadScenario(
+                        runs.requireRun(state, parentRunId).getSpec()))
                 : Optional.empty();
         RepeatedRequests.checkFork(
-                run.withSpec(scenarios.loadSince(run.getSpec(), run.getSpec().getForkTick())), request, parentRunId, parent);
+                run.withSpec(scenarios.loadSince(run.getSpec(), run.getSpec().getForkTick())),
+                request,
+                parentRunId,
+                parent);
         finishSubmission(context, request, run);
     }
 
