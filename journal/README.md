@@ -23,6 +23,7 @@ describes the current product.
 - [Generating one shard alone](graph-generation.md)
 - [The import pipeline](import-pipeline.md)
 - [Partitioning](partitioning.md)
+- [Edges that come and go](edge-times.md)
 - [Text ids](text-ids.md)
 
 ## Models and results

@@ -40,6 +40,9 @@ With imported ids, local and cut edges alternate in canonical order. Searching e
 An attempt costs about 45 ns from its draw to its recipient, whereas `per_tick` visits an edge only when a period starts or stops. With p = 0.1 and a contagious period of 14 ticks, an outbreak sent 1.1 attempts per person
 and tick, and the kernel took 93 ns per person against 30. Half of that is the calendar's budget, which makes it enumerate windows again. Attempts on people who cannot be susceptible by then could skip the calendar, but they must still be drawn and counted; the estimated gain on `endemic` is 3%.
 
+A calendar without a limit bounds what fewer enumerations could gain. On 24 shards, under load, one run each: 123 to 100 CPU ms per tick for the outbreak that peaks at 60%, where `per_tick` took 90,
+and 343 to 268 for p = 0.1, where it took 112. So no budget makes the kernel the faster method there: an attempt that is drawn only once still took 60 to 68 ns.
+
 ## What failed
 
 - **A wrong guess:** I estimated 2 ns per person for scalar passes over columns, from their instructions, and measured 6. A shared core retires about 5 instructions per ns, not 10, and

@@ -30,6 +30,17 @@ The last two were then timed alternately, under heavier load: 352, 397 and 383 m
 302, 785 and 312 ms (4.3, 4.7 and 4.5). Directly afterwards, the hand-written Java kernel took 94 ms on `uniform`, twice
 its 46 ms on an idle allocation. The engine was not timed on 32 idle cores.
 
+### The event method
+
+Its plain definition examines every edge of every contagious person in every tick. For the first 60 ticks of the main job, with its start, the process took 593 and 583 CPU seconds, and 428 after three changes.
+They were not timed separately; the shares are from the first profile.
+
+| Change | Share before |
+|---|--:|
+| One test of 8 leading bytes, instead of two draws per edge | 22% |
+| The targets of per-edge signals are resolved in blocks of 64 at delivery, and only up to the edge that is needed | 17% |
+| No `new long[a][b]` per vertex, which the JVM allocates in its runtime | 14% |
+
 ## Wrong guesses
 
 - Atomic adds looked like the main cost: the first profile put 24% there. Removing two thirds of them gained 4%. The

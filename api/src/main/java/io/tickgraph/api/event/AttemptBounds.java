@@ -1,5 +1,6 @@
 package io.tickgraph.api.event;
 
+import java.util.List;
 import io.tickgraph.api.EdgeAttribute;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layer the attribute whose values the hazards distinguish, if any
  * @param weight null if every edge has the weight 1
+ * @param timeAttributes those that can lower the hazard of an edge in some ticks
  * @param offsets by state, the start of its entries in {@code coefficients}
  * @param coefficients for each of {@code layerCount} layers, the bound per unit of weight and then a summand
  * @param hasSenderFactors false if {@link EventProgram#readBoundFactors} always returns 1
@@ -16,6 +18,7 @@ public record AttemptBounds(
         @Nullable EdgeAttribute layer,
         int layerCount,
         @Nullable EdgeAttribute weight,
+ List<EdgeAttribute> timeAttributes,
         int[] offsets,
         double[] coefficients,
         boolean hasSenderFactors) {

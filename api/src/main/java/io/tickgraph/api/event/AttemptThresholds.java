@@ -36,7 +36,7 @@ public final class AttemptThresholds {
 
     /** By the length of a window, the highest survival that is not a point of its process. */
     private static final double[] LAST_SURVIVALS = IntStream.rangeClosed(0, WINDOW_TICKS)
-            .mapToDouble(length -> findMaxFailing(survival -> decode(encodePoint(survival, length)) < POISSON_LIMIT))
+            .mapToDouble(length -> findMaxFailing(0x1p-53, survival -> decode(encodePoint(survival, length)) < POISSON_LIMIT))
             .toArray();
 
     private AttemptThresholds() {}
@@ -89,9 +89,9 @@ public final class AttemptThresholds {
         return decode(threshold) < hazard ? -1 : 0;
     }
 
-    /** Bisects the survivals. {@link StrictMath#log} is semi-monotonic, and the smallest survival fails. */
-    private static double findMaxFailing(DoublePredicate succeeds) {
-        long low = Double.doubleToRawLongBits(0x1p-53);
+    /** Bisects the survivals in {@code minSurvival..1}, of which the first fails. {@link StrictMath#log} is semi-monotonic. */
+    public static double findMaxFailing(double minSurvival, DoublePredicate succeeds) {
+        long low = Double.doubleToRawLongBits(minSurvival);
         for (long high = ONE_BITS; low < high; ) {
             long middle = (low + high + 1) >>> 1;
             if (succeeds.test(Double.longBitsToDouble(middle))) {

@@ -55,9 +55,10 @@ public interface EventProgram extends BlockProgram {
 
     /**
      * Stores the exposure of one attempt per row in the first two columns of {@code words}. Its first word is 0 if it cannot
-     * succeed. {@code layers} and {@code weights} have the values of the attributes of {@link #getBounds}.
+     * succeed. {@code layers} and {@code weights} have the values of the attributes of {@link #getBounds}, and {@code
+     * times} those of its time attributes, by their index. It may overwrite {@code weights}.
      */
-    void encodeExposures(VertexBlock senders, long[] layers, double[] weights, long[][] words);
+    void encodeExposures(VertexBlock senders, long[] layers, double[] weights, double[][] times, long[][] words);
 
     /** Returns by state whether the attempts that are sent in {@code sendingTick} can infect, as 1 or 0. */
     long[] getSusceptibleFlags(int sendingTick);

@@ -1,5 +1,8 @@
 package io.tickgraph.cli.graph;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import io.tickgraph.graph.Attribute;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.cli.console.ProgressBar;
@@ -83,22 +86,37 @@ public final class GraphExportCommand implements Callable<Integer> {
         if (schema.findEdgeAttribute(GraphSchema.WEIGHT) > 0) {
             words.add("--layer-first");
         }
+        Predicate<Attribute> isCategorical = attribute -> attribute.type() == AttributeType.CATEGORICAL;
+        Predicate<Attribute> isFurther = attribute -> !Set.of(GraphSchema.WEIGHT, GraphSchema.LAYER).contains(attribute.name());
+        if (schema.edgeAttributes().stream().anyMatch(isFurther)) {
+            words.add("--source-column position:1 --target-column position:2");
+            for (String name : List.of(GraphSchema.WEIGHT, GraphSchema.LAYER)) {
+                words.add("--" + name + "-column " + (schema.findEdgeAttribute(name) < 0 ? "none" : name));
+            }
+            addColumns(words, "--edge-attributes", schema.edgeAttributes(), 2, isFurther.and(isCategorical.negate()));
+            addColumns(words, "--edge-categorical", schema.edgeAttributes(), 2, isFurther.and(isCategorical));
+        }
         if (format == OutputFormat.CSV) {
             words.add("--header --escaped-formulas");
             if (GraphExporter.hasLineBreaks(graph)) {
                 words.add("--multiline-fields");
             }
-            boolean hasNumericName = schema.vertexAttributes().stream()
-                    .anyMatch(attribute -> attribute.name().matches("[0-9]+"));
-            String positions = IntStream.range(0, schema.vertexAttributes().size())
-                    .filter(index -> schema.vertexAttributes().get(index).type() == AttributeType.CATEGORICAL)
-                    .mapToObj(index -> (hasNumericName ? "position:" : "") + (index + 2))
-                    .collect(Collectors.joining(","));
-            if (!positions.isEmpty()) {
-                words.add("--categorical " + positions);
-            }
+            addColumns(words, "--categorical", schema.vertexAttributes(), 1, isCategorical);
         }
         return String.join(" ", words) + " --output GRAPH";
+    }
+
+    /** Adds {@code option} with the positions of the selected {@code attributes}, if there are any. */
+    private static void addColumns(
+            List<String> words, String option, List<Attribute> attributes, int idColumnCount, Predicate<Attribute> isSelected) {
+        boolean hasNumericName = attributes.stream().anyMatch(attribute -> attribute.name().matches("[0-9]+"));
+        String positions = IntStream.range(0, attributes.size())
+                .filter(index -> isSelected.test(attributes.get(index)))
+                .mapToObj(index -> (hasNumericName ? "position:" : "") + (idColumnCount + index + 1))
+                .collect(Collectors.joining(","));
+        if (!positions.isEmpty()) {
+            words.add(option + " " + positions);
+        }
     }
 
     private static String quotePath(Path path) {

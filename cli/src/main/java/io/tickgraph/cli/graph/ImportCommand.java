@@ -87,6 +87,20 @@ public final class ImportCommand implements Callable<Integer> {
     private boolean storesLayerFirst;
 
     @Option(
+            names = "--edge-attributes",
+            paramLabel = "COLUMN",
+            split = ",",
+            description = "Further columns of EDGES to import, such as the times of contacts. Default: none.")
+    private List<String> edgeAttributeColumns = new ArrayList<>();
+
+    @Option(
+            names = "--edge-categorical",
+            paramLabel = "COLUMN",
+            split = ",",
+            description = "Further columns of EDGES to import as labels even if they hold numbers.")
+    private List<String> edgeCategoricalColumns = new ArrayList<>();
+
+    @Option(
             names = "--delimiter",
             paramLabel = "NAME",
             description = "Separator in EDGES: comma, semicolon, tab, pipe or whitespace. Default: detected.")
@@ -229,6 +243,8 @@ public final class ImportCommand implements Callable<Integer> {
         options.targetColumn = targetColumn;
         options.weightColumn = weightColumn;
         options.storesLayerFirst = storesLayerFirst;
+ options.edgeAttributeColumns = edgeAttributeColumns;
+ options.edgeCategoricalColumns = edgeCategoricalColumns;
         options.weightScale = weightScale;
         options.layerColumn = layerColumn;
         options.delimiter = delimiter == null ? null : Delimiter.parseDelimiter(delimiter);

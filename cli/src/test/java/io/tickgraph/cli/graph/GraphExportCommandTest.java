@@ -47,6 +47,20 @@ class GraphExportCommandTest {
                 format);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "parquet"})
+    void reproducesEdgeAttributes(String format) throws Exception {
+        Files.writeString(directory.resolve("contacts.csv"), """
+                a,b,layer,from,to,room,4,Lay er
+                1,2,home,2020-03-01,7,12,0.5,x
+                1,2,home,,,3,-2,y
+                """);
+        assertRoundTrip(
+                "graph import contacts.csv --source-column a --target-column b --layer-column layer"
+                        + " --edge-attributes from,to,name:4,8 --edge-categorical room",
+                format);
+    }
+
     @Test
     void reproducesFieldWhoseLinesResembleRows() throws Exception {
         Files.writeString(directory.resolve("contacts.csv"), "source,target\n1,2\n");

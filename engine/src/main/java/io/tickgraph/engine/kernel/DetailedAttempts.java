@@ -1,5 +1,9 @@
 package io.tickgraph.engine.kernel;
 
+import io.tickgraph.graph.Column;
+import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.EdgeAttribute;
 import static io.tickgraph.api.event.AttemptProcess.WINDOW_TICKS;
 import static io.tickgraph.api.event.EventProgram.THRESHOLD_INDEX;
 import static io.tickgraph.engine.kernel.Windows.MAX_ROW_COUNT;
@@ -41,7 +45,10 @@ final class DetailedAttempts implements AttemptSource {
         final long[] packedWeights = new long[MAX_ROW_COUNT];
         final long[] layers = new long[MAX_ROW_COUNT];
         final double[] weights = new double[MAX_ROW_COUNT];
-        final long[] keys = new long[MAX_ROW_COUNT];
+        /** By the index of an edge attribute. */
+ double[][] times = {};
+
+ final long[] keys = new long[MAX_ROW_COUNT];
         final long[][] words = new long[EventProgram.WORD_COUNT][MAX_ROW_COUNT];
     }
 
@@ -200,7 +207,7 @@ final class DetailedAttempts implements AttemptSource {
                     scratch.packedWeights,
                     scratch.layers,
                     scratch.weights);
-            program.encodeExposures(block, scratch.layers, scratch.weights, scratch.words);
+            encodeExposures(block, scratch);
             attempts.appendPossible(scratch.keys, scratch.words, rowCount);
         });
     }
@@ -223,10 +230,32 @@ final class DetailedAttempts implements AttemptSource {
             }
             addressCutEdges(senders, first, scratch.references, rowCount, scratch.keys);
             strengths.readValues(scratch.references, rowCount, scratch.packedWeights, scratch.layers, scratch.weights);
-            program.encodeExposures(block, scratch.layers, scratch.weights, scratch.words);
+            encodeExposures(block, scratch);
             scratch.remote.appendAll(scratch.keys, scratch.words, rowCount);
         });
         delivery.sendRemote(scratch.remote);
+    }
+
+    /** If the model reads times, the references of {@code scratch} are edge indexes. */
+    private void encodeExposures(VertexBlock senders, Scratch scratch) {
+        int count = senders.getRowCount();
+        for (EdgeAttribute attribute : program.getBounds().timeAttributes()) {
+            int index = attribute.index();
+            if (index >= scratch.times.length) {
+                scratch.times = Arrays.copyOf(scratch.times, index + 1);
+            }
+            if (scratch.times[index] == null) {
+                scratch.times[index] = new double[MAX_ROW_COUNT];
+            }
+            Column column = graph.getEdgeAttribute(index);
+            column.touchValues(scratch.references, count);
+            for (int row = 0; row < count; row++) {
+                long value = column.getLong(scratch.references[row]);
+                scratch.times[index][row] =
+                        attribute.type() == ValueType.REAL ? Double.longBitsToDouble(value) : (double) value;
+            }
+        }
+        program.encodeExposures(senders, scratch.layers, scratch.weights, scratch.times, scratch.words);
     }
 
     private void addressCutEdges(int[] senders, int first, int[] edges, int count, long[] addresses) {

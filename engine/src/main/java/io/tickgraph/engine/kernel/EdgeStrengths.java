@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>An edge's <b>code</b> has the highest bits of its packed layer, followed by those of its packed weight.
  *   <li>A cut edge's <b>reference</b> is the complement of its index. That of a local edge has both packed values and its target if they
- *       fit 31 bits, so that a due attempt reads nothing from the graph. Otherwise it has the edge's index in its row and its target, or, if
+ *       fit 31 bits and the model reads no times, so that a due attempt reads nothing from the graph. Otherwise it has the edge's index in its row and its target, or, if
  *       they exceed 30 bits, {@link #INDEX_FLAG} and that index.
  * </ul>
  *
@@ -66,7 +66,7 @@ record EdgeStrengths(
                 weights,
                 hasRealWeights,
                 targetBits,
-                targetBits + getBitWidth(layers) + getBitWidth(weights) < Integer.SIZE,
+                bounds.timeAttributes().isEmpty() && targetBits + getBitWidth(layers) + getBitWidth(weights) < Integer.SIZE,
                 layerBits,
                 weightBits);
     }
@@ -143,7 +143,7 @@ record EdgeStrengths(
     }
 
     /**
-     * Like {@link #readValues}, for the {@code references} of local edges, which it may overwrite. Their sources are {@code
+     * Like {@link #readValues}, for the {@code references} of local edges, which it replaces with the edges' indexes unless they are packed. Their sources are {@code
      * senders} from {@code first}.
      */
     void readLocalValues(

@@ -1,9 +1,10 @@
 package io.tickgraph.engine.kernel;
 
+import static io.tickgraph.api.event.AttemptThresholds.findMaxFailing;
 import static io.tickgraph.api.event.AttemptProcess.POISSON_LIMIT;
 import static io.tickgraph.api.event.AttemptProcess.WINDOW_TICKS;
 
-import java.util.function.DoublePredicate;
+
 
 /**
  * One hazard as bounds on the {@linkplain EdgeProcess survival}, so that no attempt needs a logarithm.
@@ -19,26 +20,12 @@ record UniformHazard(
         double[] survivals = new double[WINDOW_TICKS + 1];
         for (int length = 1; length <= WINDOW_TICKS; length++) {
             int tickCount = length;
-            survivals[length] = findMaxFailing(survival -> EdgeProcess.computeThreshold(survival, tickCount) < limit);
+            survivals[length] = findMaxFailing(0, survival -> EdgeProcess.computeThreshold(survival, tickCount) < limit);
         }
         return new UniformHazard(
                 survivals,
-                findMaxFailing(survival -> EdgeProcess.computeHighThreshold(survival) < hazard),
+                findMaxFailing(0, survival -> EdgeProcess.computeHighThreshold(survival) < hazard),
                 Math.min(1, hazard),
                 Windows.computeSegmentTicks(hazard));
-    }
-
-    /** Bisects the doubles in 0..1. {@link StrictMath#log} is semi-monotonic, and 0 always fails. */
-    private static double findMaxFailing(DoublePredicate succeeds) {
-        long low = 0;
-        for (long high = Double.doubleToRawLongBits(1); low < high; ) {
-            long middle = (low + high + 1) >>> 1;
-            if (succeeds.test(Double.longBitsToDouble(middle))) {
-                high = middle - 1;
-            } else {
-                low = middle;
-            }
-        }
-        return Double.longBitsToDouble(low);
     }
 }

@@ -59,25 +59,31 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
-        compareWithNaiveImplementation(seed, "per_tick");
+        compareWithNaiveImplementation(seed, "per_tick", false);
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationOfEventMethod(long seed) throws IOException {
-        compareWithNaiveImplementation(seed, "event");
+        compareWithNaiveImplementation(seed, "event", false);
     }
 
-    private void compareWithNaiveImplementation(long seed, String method) throws IOException {
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void equalsNaiveImplementationWithEdgeTimes(long seed) throws IOException {
+        compareWithNaiveImplementation(seed, "event", true);
+    }
+
+    private void compareWithNaiveImplementation(long seed, String method, boolean hasTimes) throws IOException {
         var random = new SplittableRandom(seed);
         var generator = new RandomScenario(
                 random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0, random.nextInt(3) == 0);
         boolean directed = random.nextInt(4) == 0;
         List<TestEdge> edges = generateEdges(random, directed);
         Graph graph = createGraph(
-                LongStream.range(0, RandomScenario.PERSON_COUNT).toArray(), edges, directed, random.nextInt(1, 6));
+                LongStream.range(0, RandomScenario.PERSON_COUNT).toArray(), edges, directed, random.nextInt(1, 6), hasTimes);
         int[] stageTicks = {0, random.nextInt(1, 8), random.nextInt(8, 15), RandomScenario.LAST_TICK + 1};
-        String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'";
+        String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'" + (hasTimes ? "\n" + generator.generateEdgeTimes() : "");
         List<Entry> entries = generateEntries(generator, disease, stageTicks);
         // In half of the lineages, each fork has another seed.
         IntToLongFunction seedByTick = tick -> seed

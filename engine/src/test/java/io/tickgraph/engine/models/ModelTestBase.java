@@ -1,5 +1,8 @@
 package io.tickgraph.engine.models;
 
+import io.tickgraph.graph.importer.ImportOptions;
+import io.tickgraph.graph.importer.GraphImporter;
+import io.tickgraph.engine.models.naive.ContactTimes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.engine.testing.GraphRows;
@@ -77,21 +80,34 @@ abstract class ModelTestBase {
 
     /** The graph has a {@code weight} attribute if any weight differs from 1. */
     Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed, int shardCount) throws IOException {
-        int attributeCount = edges.stream().allMatch(edge -> edge.weight() == 1) ? 1 : 2;
+        return createGraph(vertexIds, edges, directed, shardCount, false);
+    }
+
+    /** With {@code hasTimes}, the edges also have the attributes of {@link ContactTimes#deriveTimes}. */
+    Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed, int shardCount, boolean hasTimes) throws IOException {
+        List<Attribute> attributes = List.of(
+                Attribute.ofCategories("layer", List.of("home", "school")),
+                Attribute.ofFloat("weight"),
+                Attribute.ofInteger("start"),
+                Attribute.ofFloat("end"),
+                Attribute.ofInteger("start_hour"),
+                Attribute.ofInteger("end_hour"),
+                Attribute.ofCategories("weekdays", ContactTimes.WEEKDAY_LABELS));
+        int attributeCount = hasTimes ? attributes.size() : edges.stream().allMatch(edge -> edge.weight() == 1) ? 1 : 2;
         var schema = new GraphSchema(
                 directed,
                 List.of(
                         Attribute.ofInteger("age"),
                         Attribute.ofCategories("sex", List.of("f", "m")),
                         Attribute.ofInteger("region")),
-                List.of(Attribute.ofCategories("layer", List.of("home", "school")), Attribute.ofFloat("weight"))
-                        .subList(0, attributeCount));
+                attributes.subList(0, attributeCount));
         var rows = new GraphRows();
         for (long id : vertexIds) {
             rows.addVertex(id, (int) (id % shardCount), id % 100, id % 2, getRegion(id));
         }
         for (TestEdge edge : edges) {
-            long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight())};
+            var times = ContactTimes.deriveTimes(edge.source(), edge.target());
+            long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight()), times.start(), Double.doubleToLongBits(times.end()), times.startHour(), times.endHour(), ContactTimes.WEEKDAY_LABELS.indexOf(times.weekdays())};
             rows.addEdge(edge.source(), edge.target(), Arrays.copyOf(values, attributeCount));
         }
         rows.writeGraph(getGraphPath(graphs.size()), schema, shardCount);
@@ -108,6 +124,12 @@ abstract class ModelTestBase {
         new GraphGenerator(
                         GeneratorSpec.parseJson(unweighted.replace("\"weighted\":false", "\"weighted\":" + weighted)))
                 .writeGraph(getGraphPath(graphs.size()));
+        return openNextGraph();
+    }
+
+    /** The output directory of {@code options} must be that of the next graph. */
+    Graph importGraph(ImportOptions options) throws IOException {
+        GraphImporter.importGraph(options, _ -> {});
         return openNextGraph();
     }
 

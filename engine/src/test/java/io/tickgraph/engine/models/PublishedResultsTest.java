@@ -105,7 +105,7 @@ class PublishedResultsTest extends ModelTestBase {
                 directed);
     }
 
-    private static List<String[]> readRows(String file) throws IOException {
+    static List<String[]> readRows(String file) throws IOException {
         try (InputStream stored = Files.newInputStream(Path.of(System.getProperty("validation.data"), file));
                 InputStream input = file.endsWith(".gz") ? new GZIPInputStream(stored) : stored) {
             List<String[]> rows = new String(input.readAllBytes(), StandardCharsets.UTF_8)

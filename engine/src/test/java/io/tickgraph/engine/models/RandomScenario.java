@@ -79,6 +79,18 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                         "outputs.counts=[{by=['region', {attribute='age', breaks=[18, 65]}], counters=['S', 'D', 'infectious', 'onsets']}]"));
     }
 
+    /** Returns the line of {@code edge_times}, for the attributes of {@link io.tickgraph.engine.models.naive.ContactTimes}. */
+    String generateEdgeTimes() {
+        String hours = "start_hour='start_hour', end_hour='end_hour'";
+        String range = selectOption("", "start='start'", "end='end'", "start='start', end='end'");
+        return "edge_times={"
+                + joinKeys(
+                        range.isEmpty() ? hours : joinKeys(range, "unit='hour'", selectOption("", hours)),
+                        selectRarely("weekdays='weekdays'"),
+                        selectRarely("traceable_ticks=1", "traceable_ticks=3"))
+                + "}";
+    }
+
     /** Returns seeds without a {@code tick}. The ids of calls with distinct {@code callIndex} differ. */
     List<String> generateSeeds(int callIndex) {
         var seeds = new ArrayList<String>();

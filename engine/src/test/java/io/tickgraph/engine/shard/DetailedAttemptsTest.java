@@ -1,5 +1,6 @@
 package io.tickgraph.engine.shard;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tickgraph.engine.shard.KernelEquivalenceTest.applyChange;
 import static io.tickgraph.engine.shard.KernelEquivalenceTest.loadModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -76,6 +77,8 @@ class DetailedAttemptsTest {
             "schedules=[{season={amplitude=0.5, peak=9}}, {layers=[0, 3], weekdays={sat=0, sun=0}}]",
             "schedules=[{where={age={min=3}}, weekdays={mon=2, tue=0.3}}]",
             "outputs.transitions=true",
+            "edge_times={start='minutes', duration=200, unit='hour', origin=100}",
+            "edge_times={end='minutes', unit='tick', origin=220}",
             "interventions=[{type='closure', layers=[0, 1], weekdays=['sat', 'sun']}]",
             "interventions=[{type='closure', layers=1, factor=2, start=9, end=30},"
                     + " {type='closure', factor=0.3, where={age={max=2}}, compliance=0.7}]",
@@ -126,13 +129,13 @@ class DetailedAttemptsTest {
 
     /** A large shard has longer codes and longer chunks in its calendar, and the index of a hub's edge does not fit beside its target. */
     @Execution(ExecutionMode.CONCURRENT)
-    @ParameterizedTest(name = "weights={0}")
-    @ValueSource(ints = {2, 4, 7})
-    void matchesReferenceOnLargeShard(int weightsIndex) throws IOException {
+    @ParameterizedTest(name = "weights={0} times={1}")
+    @CsvSource({"2, false", "4, false", "7, false", "2, true"})
+    void matchesReferenceOnLargeShard(int weightsIndex, boolean hasTimes) throws IOException {
         var random = new SplittableRandom(1);
         try (TestGraph graph = createGraph(random, 70_000, 1, LAYERS.get(1), WEIGHTS.get(weightsIndex))) {
             ModelDefinition model = loadModel(
-                    graph, createScenario(1, "layer_factors=[{layers=1, factor=3}]; outputs.transitions=true"));
+                    graph, createScenario(1, "layer_factors=[{layers=1, factor=3}]; outputs.transitions=true" + (hasTimes ? "; edge_times={end='minutes', unit='hour', origin=300}" : "")));
             try (var run = new DifferentialRun(graph, model, model, random)) {
                 for (int tick = 0; tick < 6; tick++) {
                     run.compareNextTick();

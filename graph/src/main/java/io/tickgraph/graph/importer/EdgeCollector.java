@@ -9,20 +9,27 @@ import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Row;
 
-/** Collects the edges that a format reader produces. An edge's values are its weight and its layer, if present. */
+/** Collects the edges that a format reader produces. An edge's values are its weight, its layer and its further attributes, if present. */
 final class EdgeCollector {
     private final ImportContext context;
     private final boolean directed;
     private final boolean hasWeights;
     private final boolean hasLayers;
     private final boolean storesLayerFirst;
-    private final RecordStore store;
+    private final EdgeAttributeReader attributes;
+ private final RecordStore store;
     private final NumberParser weightParser;
     private final CategoryDictionary layers =
             new CategoryDictionary(GraphSchema.LAYER, "Set --layer-column to another column or to none.");
 
     /** Omits the weights or layers if the options disable them. */
     EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers) {
+        this(context, directed, hasWeights, hasLayers, EdgeAttributeReader.EMPTY);
+    }
+
+    /** Each {@link #addEdge} must be followed by {@link EdgeAttributeReader#addValues}. */
+    EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers, EdgeAttributeReader attributes) {
+        this.attributes = attributes;
         this.context = context;
         this.directed = directed;
         weightParser = new NumberParser(context.options().usesDecimalComma);
@@ -32,7 +39,7 @@ final class EdgeCollector {
                 this.hasWeights || context.options().weightScale == 1,
                 "--weight-scale multiplies the weights, but the edges have none. Set --weight-column, or omit --weight-scale.");
         storesLayerFirst = context.options().storesLayerFirst;
-        store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0));
+        store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0) + attributes.getAttributeCount());
     }
 
     boolean isDirected() {
@@ -97,6 +104,7 @@ final class EdgeCollector {
         if (hasLayers && !storesLayerFirst) {
             records.addCategoricalAttribute(layers, context.options().similarLabels);
         }
-        return records;
+        attributes.declareAttributes(records);
+ return records;
     }
 }

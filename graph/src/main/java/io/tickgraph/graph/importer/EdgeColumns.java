@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The column indexes of an edge list. {@code weight} and {@code layer} are -1 if absent. */
-record EdgeColumns(int source, int target, int weight, int layer) {
+record EdgeColumns(int source, int target, int weight, int layer, List<Integer> attributes) {
     private static final String PANDAS_INDEX_NAME = "__index_level_0__";
 
     /** Resolves the columns from the options, the header and the conventions of the format, in that order. */
@@ -32,13 +32,14 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         int target = ColumnRole.TARGET.findColumn(table, options.targetColumn, options.edgePaths);
         int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, options.edgePaths);
         int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn, options.edgePaths);
-        boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
+        List<Integer> attributes = EdgeAttributeReader.resolveColumns(table, List.of(), options);
+ boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
                 ? format == ImportFormat.GRAPHALYTICS && table.getStoredColumnCount() == 3
                 : table.getStoredColumnCount() >= 3;
-        if (hasWeightInColumn3 && options.weightColumn == null && layer != 2) {
+        if (hasWeightInColumn3 && options.weightColumn == null && layer != 2 && !attributes.contains(2)) {
             weight = 2;
         }
-        Deque<Integer> unused = new EdgeColumns(source, target, weight, layer)
+        Deque<Integer> unused = new EdgeColumns(source, target, weight, layer, attributes)
                 .findUnusedColumns(table).stream()
                         .sorted(Comparator.comparing(column -> !table.isIndexColumn(column)))
                         .collect(Collectors.toCollection(ArrayDeque::new));
@@ -61,7 +62,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 ColumnRole.describeColumns(table));
         source = source < 0 ? unused.removeFirst() : source;
         target = target < 0 ? unused.removeFirst() : target;
-        var columns = new EdgeColumns(source, target, weight, layer);
+        var columns = new EdgeColumns(source, target, weight, layer, attributes);
         columns.validateColumns(table);
         columns.addNotes(table, context.notes());
         return columns;
@@ -74,7 +75,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                 findIndex.applyAsInt(source),
                 findIndex.applyAsInt(target),
                 findIndex.applyAsInt(weight),
-                findIndex.applyAsInt(layer));
+                findIndex.applyAsInt(layer), attributes.stream().map(findIndex::applyAsInt).toList());
     }
 
     /** Returns each of {@code parts} with the rule for comments that suits the positions of its id columns. */
@@ -92,9 +93,16 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                         && table.findLayout().filter(TextLayout::hasRowNumbers).isPresent());
     }
 
-    private void validateColumns(Table table) {
-        checkInput(
-                streamUsedColumns().distinct().count() == streamUsedColumns().count(),
+    void validateColumns(Table table) {
+        for (int column : attributes) {
+            checkInput(
+                    streamUsedColumns().filter(used -> used == column).count() == 1,
+                    "%s: the edge attribute %s is also the source, the target, the weight or the layer. Set --source-column,"
+                            + " --target-column, --weight-column or --layer-column to another column.",
+                    table.getFile(),
+                    describeColumn(table, column));
+        }
+        checkInput( streamUsedColumns().distinct().count() == streamUsedColumns().count(),
                 "%s: --source-column, --target-column, --weight-column and --layer-column must be different columns. %s",
                 table.getFile(),
                 ColumnRole.describeColumns(table));
@@ -109,7 +117,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
                     + unused.stream()
                             .map(column -> describeColumn(table, column))
                             .collect(Collectors.joining(", "))
-                    + ". To use one, set --weight-column or --layer-column.");
+                    + ". To use one, set --weight-column, --layer-column or --edge-attributes.");
         }
     }
 
@@ -126,7 +134,7 @@ record EdgeColumns(int source, int target, int weight, int layer) {
     }
 
     private IntStream streamUsedColumns() {
-        return IntStream.of(source, target, weight, layer).filter(column -> column >= 0);
+        return IntStream.concat(IntStream.of(source, target, weight, layer), attributes.stream().mapToInt(column -> column)).filter(column -> column >= 0);
     }
 
     private List<Integer> findUnusedColumns(Table table) {

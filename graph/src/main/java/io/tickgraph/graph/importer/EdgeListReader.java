@@ -43,12 +43,14 @@ final class EdgeListReader {
         }
         var declaredCounts = new DeclaredEdgeCounts(parts, konectHeader);
         List<EdgeColumns> columnsByPart = resolvePartColumns(tables, format, konectHeader, context);
+        List<Table> edgeTables = EdgeColumns.applyCommentRules(tables, columnsByPart);
+        var attributes = EdgeAttributeReader.inspectTables(edgeTables, columnsByPart, List.of(), context.options());
         var collector = new EdgeCollector(
                 context,
                 context.options().isDirected(directed || konectHeader == KonectHeader.ASYM),
                 columnsByPart.getFirst().weight() >= 0,
-                columnsByPart.getFirst().layer() >= 0);
-        TableScanner.scanRows(EdgeColumns.applyCommentRules(tables, columnsByPart), part -> {
+                columnsByPart.getFirst().layer() >= 0, attributes);
+        TableScanner.scanRows(edgeTables, part -> {
             Table table = tables.get(part);
             EdgeColumns columns = columnsByPart.get(part);
             boolean isBipartite = konectHeader == KonectHeader.BIP;
@@ -75,6 +77,7 @@ final class EdgeListReader {
                         context.idParser().parseId(row, target),
                         collector.parseWeight(row, columns.weight(), weightType),
                         columns.layer() < 0 ? "" : row.getField(columns.layer()));
+ attributes.addValues(sink, row, part);
             });
         });
         declaredCounts.checkCounts();

@@ -33,6 +33,13 @@ public final class ImportOptions {
     public @Nullable String weightColumn;
     public @Nullable String layerColumn;
     public boolean storesLayerFirst;
+
+    /** The further columns of the edges to import. */
+    public List<String> edgeAttributeColumns = List.of();
+
+    /** Likewise, for columns that are categorical even if they hold numbers. */
+    public List<String> edgeCategoricalColumns = List.of();
+    
     public double weightScale = 1;
     public @Nullable Boolean usesDecimalComma;
     public SimilarLabels similarLabels = SimilarLabels.REFUSE;
@@ -58,6 +65,10 @@ public final class ImportOptions {
 
     TextFile toTextFile(Path path) {
         return new TextFile(path, encoding, hasEscapedFormulas, hasMultilineFields);
+    }
+
+    boolean hasEdgeAttributes() {
+        return !edgeAttributeColumns.isEmpty() || !edgeCategoricalColumns.isEmpty();
     }
 
     /** Returns the direction that the user chose, or {@code formatDefault}. */

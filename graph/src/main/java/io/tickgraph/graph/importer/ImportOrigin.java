@@ -26,6 +26,8 @@ final class ImportOrigin {
         addOption("--weight-scale", options.weightScale == 1 ? null : options.weightScale);
         addOption("--layer-column", options.layerColumn);
         addFlag(options.storesLayerFirst, "--layer-first");
+        options.edgeAttributeColumns.forEach(column -> addOption("--edge-attributes", column));
+        options.edgeCategoricalColumns.forEach(column -> addOption("--edge-categorical", column));
         addOption("--delimiter", options.delimiter);
         addOption("--encoding", options.encoding.equals(StandardCharsets.UTF_8) ? null : options.encoding);
         addFlag(options.hasHeader, "--header", "--no-header");

@@ -73,6 +73,10 @@ final class InputParser {
                     "--source-column, --target-column, --delimiter, --header, --ids text and --skip-lines do not apply to the format %s.",
                     format.getOptionValue());
         }
+        checkInput(
+                !options.hasEdgeAttributes() || !(format.hasFixedLayout() || format == ImportFormat.EPIHIPER),
+                "--edge-attributes and --edge-categorical do not apply to the format %s.",
+                format.getOptionValue());
         if (format.hasFixedLayout() || format == ImportFormat.SOCIOPATTERNS) {
             checkInput(
                     Stream.of(options.weightColumn, options.layerColumn)

@@ -44,7 +44,7 @@ final class PeopleReader {
     /** Ascending by name, so that the graph does not depend on the order of the columns. */
     private final int[] attributeColumns;
 
-    private final List<PersonColumn> attributes;
+    private final List<AttributeColumn> attributes;
     private final RecordStore store;
     private int unlistedCount;
 
@@ -81,8 +81,8 @@ final class PeopleReader {
                 .mapToInt(Integer::intValue)
                 .toArray();
         attributes = Arrays.stream(attributeColumns)
-                .mapToObj(column -> new PersonColumn(
-                        columnNames.get(column), categorical.contains(column) || hasStringType(column), options))
+                .mapToObj(column -> new AttributeColumn(
+                        columnNames.get(column), AttributeColumn.Owner.PERSON, categorical.contains(column) || hasStringType(column), options))
                 .toList();
         store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
         List<String> ignoredNames = IntStream.range(0, columnNames.size())
@@ -133,25 +133,13 @@ final class PeopleReader {
     private static List<String> readColumnNames(Table table, List<String> defaultNames) {
         Set<String> names = new LinkedHashSet<>();
         for (int column = 0; column < table.getColumnCount(); column++) {
-            String name = table.getColumnName(column);
-            if (name.isEmpty()) {
-                name = !table.hasHeader() && column < defaultNames.size()
-                        ? defaultNames.get(column)
-                        : "column_" + (column + 1);
-            }
+            String name = AttributeColumn.deriveName(table, column, defaultNames);
             checkInput(
-                    name.indexOf('\uFFFD') < 0,
-                    "%s: the column name %s %s",
-                    table.getFile(),
-                    Row.quoteText(name),
-                    Row.UNDECODABLE_CAUSE);
-            checkInput(
-                    names.add(Normalizer.normalize(name.toLowerCase(Locale.ROOT), Normalizer.Form.NFC)),
+                    names.add(name),
                     "%s: several columns are named %s.",
-                    table.getFile(),
-                    Row.quoteText(name));
-        }
-        return List.copyOf(names);
+                    table.getFile(), Row.quoteText(table.getColumnName(column).isEmpty() ? name : table.getColumnName(column)));
+ }
+ return List.copyOf(names);
     }
 
     private List<Integer> resolveColumns(List<String> selections, String optionName) {
@@ -196,7 +184,7 @@ final class PeopleReader {
                 }
             };
         });
-        attributes.forEach(PersonColumn::inferType);
+        attributes.forEach(AttributeColumn::inferType);
         TableScanner.scanRows(tables, part -> {
             IdColumn ids = getIdColumn(part);
             var sink = new RecordSink(context, store);
@@ -288,7 +276,7 @@ final class PeopleReader {
                 "%s If spellings such as 007 and 7 are one person, set --ids integer; otherwise set --ids text.",
                 description);
         unlistedCount = indexes.cardinality();
-        for (PersonColumn attribute : attributes) {
+        for (AttributeColumn attribute : attributes) {
             checkInput(
                     attribute.acceptsMissingValue(),
                     "%s Add the rows, or set --missing-value to the number that replaces their %s.",
@@ -297,7 +285,7 @@ final class PeopleReader {
         }
         context.notes().add(description + " Their attributes are missing values.");
         long[] values =
-                attributes.stream().mapToLong(PersonColumn::encodeMissingValue).toArray();
+                attributes.stream().mapToLong(AttributeColumn::encodeMissingValue).toArray();
         var words = new LongArrayList();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             if (words.size() >= RecordSink.SEGMENT_WORD_COUNT) {

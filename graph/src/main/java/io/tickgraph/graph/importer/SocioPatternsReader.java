@@ -1,5 +1,7 @@
 package io.tickgraph.graph.importer;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.spill.RecordStore;
@@ -16,14 +18,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads SocioPatterns rows {@code time i j [class_i class_j]} and sums them into one edge per pair of people. */
+/** Reads SocioPatterns rows {@code time i j [class_i class_j]} and sums them into one edge per pair of people, unless the edges have attributes. */
 final class SocioPatternsReader {
     private static final Pattern TIME_NAME = Pattern.compile("(?i)t|ts|(date_?)?time(_?stamp|_?step)?");
 
     /** The column names of a SocioPatterns metadata file, which has no header. */
     static final List<String> METADATA_COLUMNS = List.of("id", "class", "gender");
 
-    private static final Set<String> METADATA_GENDERS = Set.of("F", "M", "U", "Unknown");
+    private static final List<String> CONTACT_COLUMNS = List.of("time");
+ private static final Set<String> METADATA_GENDERS = Set.of("F", "M", "U", "Unknown");
     private static final int SECONDS_PER_ROW = 20;
 
     private record Pair(VertexId lowerId, VertexId higherId) {}
@@ -50,18 +53,34 @@ final class SocioPatternsReader {
         List<EdgeColumns> columnsByPart = parts.stream()
                 .map(part -> resolveColumns(part, parts.getFirst()))
                 .toList();
-        TableScanner.scanRows(
-                EdgeColumns.applyCommentRules(parts, columnsByPart),
-                part -> createHandler(
-                        parts.get(part),
-                        columnsByPart.get(part).source(),
-                        columnsByPart.get(part).target()));
+        List<Table> tables = EdgeColumns.applyCommentRules(parts, columnsByPart);
+        var attributes = EdgeAttributeReader.inspectTables(tables, columnsByPart, CONTACT_COLUMNS, options);
+        var collector = new EdgeCollector(context, false, !options.hasEdgeAttributes(), false, attributes);
+        TableScanner.scanRows(tables, part -> {
+            RecordSink sink = collector.createSink();
+            return sink.createHandler(createParser(parts.get(part), columnsByPart.get(part), (row, pair) -> {
+                if (options.hasEdgeAttributes()) {
+                    collector.addEdge(sink, row, pair.lowerId(), pair.higherId(), 1, "");
+                    attributes.addValues(sink, row, part);
+                } else {
+                    contacts.merge(pair, new Contact(row, 1), (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
+                }
+            }));
+        });
         checkInput(
-                contacts.isEmpty() || hasTargetOtherThanGender || options.idType != null,
+                (contacts.isEmpty() && collector.countEdges() == 0) || hasTargetOtherThanGender || options.idType != null,
                 "%s: every id j is F, M, U or Unknown, as in the metadata file \"id class gender\". Import the contact file "
                         + "and give this one with --people, or set --ids text if these are ids.",
                 files.getFirst());
-        var collector = new EdgeCollector(context, false, true, false);
+        if (options.hasEdgeAttributes()) {
+            context.notes().add("Each row is an edge without a weight, which lasts " + SECONDS_PER_ROW + " s.");
+        } else {
+            addSummedEdges(collector);
+        }
+        return collector;
+    }
+
+    private void addSummedEdges(EdgeCollector collector) {
         RecordSink sink = collector.createSink();
         contacts.forEach((pair, contact) -> collector.addEdge(
                 sink,
@@ -79,7 +98,6 @@ final class SocioPatternsReader {
                                         .sum() + " rows of " + SECONDS_PER_ROW
                                 + " s into one edge per pair. The weight is the duration in seconds, multiplied by --weight-scale.");
         contacts.clear();
-        return collector;
     }
 
     /** Returns the people with the class that the contact rows give them, if the rows have class columns. */
@@ -115,10 +133,14 @@ final class SocioPatternsReader {
                 sourceColumn != targetColumn,
                 "%s: --source-column and --target-column must be different columns.",
                 table.getFile());
-        return new EdgeColumns(sourceColumn, targetColumn, -1, -1);
+        var columns = new EdgeColumns(sourceColumn, targetColumn, -1, -1, EdgeAttributeReader.resolveColumns(table, CONTACT_COLUMNS, context.options()));
+        columns.validateColumns(table);
+        return columns;
     }
 
-    private TableScanner.RowHandler createHandler(Table table, int sourceColumn, int targetColumn) {
+    private Consumer<Row> createParser(Table table, EdgeColumns columns, BiConsumer<Row, Pair> addContact) {
+        int sourceColumn = columns.source();
+        int targetColumn = columns.target();
         boolean startsWithTime = sourceColumn == 1 && targetColumn == 2;
         boolean readsClasses = startsWithTime
                 && table.getStoredColumnCount() == 5
@@ -134,12 +156,7 @@ final class SocioPatternsReader {
             if (!hasTargetOtherThanGender && !METADATA_GENDERS.contains(row.getField(targetColumn))) {
                 hasTargetOtherThanGender = true;
             }
-            contacts.merge(
-                    sourceId.number() <= targetId.number()
-                            ? new Pair(sourceId, targetId)
-                            : new Pair(targetId, sourceId),
-                    new Contact(row, 1),
-                    (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
+            addContact.accept(row, sourceId.number() <= targetId.number() ? new Pair(sourceId, targetId) : new Pair(targetId, sourceId));
             if (readsClasses) {
                 recordClass(row, sourceId, 3);
                 recordClass(row, targetId, 4);

@@ -48,9 +48,22 @@ record AttemptSender(
     }
 
     /** See {@link io.tickgraph.api.event.EventProgram#encodeExposures}. */
-    void encodeExposures(VertexBlock senders, long[] layers, double[] weights, long[][] words) {
+    void encodeExposures(VertexBlock senders, long[] layers, double[] weights, double[][] timeColumns, long[][] words) {
+        EdgeTimes times = function.times();
+        for (int index = 0; times != null && index < senders.getRowCount(); index++) {
+            int row = index;
+            weights[row] *= times.computeActiveFraction(attribute -> timeColumns[attribute.index()][row], senders.getTick());
+        }
         long[][] columns = payloads.encodePayloads(senders, senders.readLongs(fields.state()));
         function.encodeExposures(senders, columns, layers, weights, senders.getRowCount(), words);
+    }
+
+    /** Fails the first tick of a run or a fork on invalid times, whether or not their edge ever has an attempt. */
+    void checkTimes(VertexBlock block) {
+        EdgeTimes times = function.times();
+        if (times != null && times.isNew()) {
+            Columns.visitVertices(block, times::checkEdges);
+        }
     }
 
     void checkWeights(Vertex sender) {
@@ -81,6 +94,8 @@ record AttemptSender(
             double weight = readWeight(edge);
             long threshold = window.findAttempt(edgeIndex, bounds.computeBound(state, layer, weight) * factor);
             if (threshold != AttemptThresholds.NONE) {
+                EdgeTimes times = function.times();
+                weight *= times == null ? 1 : times.computeActiveFraction(edge::getDouble, sender.getTick());
                 long[][] payload = {{columns[0][row]}, {columns[columns.length - 1][row]}};
                 long[][] words = {{0}, {0}};
                 function.encodeExposures(sender, payload, new long[] {layer}, new double[] {weight}, 1, words);

@@ -91,7 +91,8 @@ record EventEpidemic(
 
     @Override
     public void initializeWithoutSending(VertexBlock block) {
-        people.initializePeople(block);
+        sender.checkTimes(block);
+ people.initializePeople(block);
     }
 
     @Override
@@ -116,7 +117,8 @@ record EventEpidemic(
     /** A stay whose exit tick the fork changes begins anew, since another window would reuse the past's random values. */
     @Override
     public void adaptWithoutSending(VertexBlock block) {
-        long[] differences = block.readTimers(people.fields().exitTick());
+        sender.checkTimes(block);
+ long[] differences = block.readTimers(people.fields().exitTick());
         long[] states = people.adaptPeople(block);
         long[] exitTicks = block.readTimers(people.fields().exitTick());
         for (int row = 0; row < block.getRowCount(); row++) {
@@ -138,8 +140,8 @@ record EventEpidemic(
     }
 
     @Override
-    public void encodeExposures(VertexBlock senders, long[] layers, double[] weights, long[][] words) {
-        sender.encodeExposures(senders, layers, weights, words);
+    public void encodeExposures(VertexBlock senders, long[] layers, double[] weights, double[][] times, long[][] words) {
+ sender.encodeExposures(senders, layers, weights, times, words);
     }
 
     @Override

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the {@link Exposure} that crosses one edge.
  *
+ * @param times null if every edge is always active, as it is under the per-tick method
  * @param sharesLayers whether the restrictions of a fork's parent number the layers as the fork does
  * @param alwaysReadsLayer false if layers differ only while a restriction is active
  */
@@ -16,7 +17,8 @@ record ExposureFunction(
         int[][] contactClasses,
         Layers layers,
         ContactStrength strength,
-        BySendingTick<Restrictions> restrictions,
+ @Nullable EdgeTimes times,
+ BySendingTick<Restrictions> restrictions,
         boolean sharesLayers,
         boolean alwaysReadsLayer,
         @Nullable InheritedInfectivity inheritedInfectivity)
@@ -36,9 +38,7 @@ record ExposureFunction(
         return new ExposureFunction(
                 table.contactClasses(),
                 readsLayer ? layers : Layers.SINGLE,
-                strength,
-                restrictions,
-                restrictions.inherited().layers().equals(layers),
+                strength, EdgeTimesParser.parseTimes(configuration.stage(), configuration.builder().getGraph()), restrictions, restrictions.inherited().layers().equals(layers),
                 table.dependsOnLayer() || strength.dependsOnLayer(),
                 inheritedInfectivity);
     }

@@ -22,6 +22,7 @@ final class ForkKeys {
             interventions.source interventions.specificity interventions.states interventions.tests_per_day
             interventions.weights
             outputs.activations outputs.interventions outputs.transitions
+            edge_times
             """;
 
     /**

@@ -66,8 +66,7 @@ record HazardBound(
         return new AttemptBounds(
                 layers.count() == 1 ? null : layers.attribute(),
                 layers.count(),
-                bound.weight,
-                offsets,
+                bound.weight, function.times() == null ? List.of() : function.times().listAttributes(), offsets,
                 coefficients,
                 hasSenderFactors);
     }

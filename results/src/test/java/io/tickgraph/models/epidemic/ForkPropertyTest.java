@@ -110,6 +110,7 @@ class ForkPropertyTest {
             transitions.1={from='I', to='R', dwell={distribution='fixed', ticks=3}}; transitions.2={from='I', to='D', probability=0.2, dwell={distribution='fixed', ticks=1}}
             weight_attribute=false
             weight_scale=0.5
+            edge_times={end='weight', unit='day', origin=-7, traceable_ticks=2}
             layer_attribute='layer'
             layer_factors.0.factor=0.5
             layer_factors.0.layers='school'

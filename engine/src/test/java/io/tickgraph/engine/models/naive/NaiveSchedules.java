@@ -15,8 +15,8 @@ record NaiveSchedules(JsonNode model) {
     }
 
     double computeFactor(Contact contact, int tick, boolean includesWeek) {
-        double factor = 1;
-        for (JsonNode schedule : model.path("schedules")) {
+        double factor = computeTimeFactor(contact, tick, includesWeek);
+ for (JsonNode schedule : model.path("schedules")) {
             if (tick >= schedule.path("start").asInt()
                     && tick <= schedule.path("end").asInt(tick)
                     && Keys.allowsName(schedule.path("layers"), contact.layer())
@@ -33,6 +33,18 @@ record NaiveSchedules(JsonNode model) {
             }
         }
         return factor;
+    }
+
+    private double computeTimeFactor(Contact contact, int tick, boolean includesWeek) {
+        JsonNode keys = model.path("edge_times");
+        var times = ContactTimes.deriveTimes(contact.sender().id, contact.recipient().id);
+        if (keys.isMissingNode()) {
+            return 1;
+        }
+        if (includesWeek) {
+            return times.computeActiveFraction(keys, tick, getTicksPerDay(), NaiveIntervention.WEEKDAYS.get(getWeekday(tick)));
+        }
+        return times.isTraceable(keys, tick, getTicksPerDay()) ? 1 : 0;
     }
 
     private double averageHours(JsonNode hours, int tick) {

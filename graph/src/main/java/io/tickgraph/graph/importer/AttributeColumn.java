@@ -1,5 +1,9 @@
 package io.tickgraph.graph.importer;
 
+import java.util.Locale;
+import java.text.Normalizer;
+import io.tickgraph.graph.table.Table;
+import static io.tickgraph.graph.InputChecks.checkInput;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.table.ColumnType;
@@ -14,8 +18,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** One attribute of the people table. A first pass over the rows infers its type, and a second encodes its values. */
-final class PersonColumn {
+/** One attribute of the people or the edges. A first pass over the rows infers its type, and a second encodes its values. */
+final class AttributeColumn {
     private static final Pattern LOCALIZED_NUMBER =
             Pattern.compile("[+-]?\\d[\\d.]*+[,\\u00a0\\u202f][\\d.,\\u00a0\\u202f]++|[+-]?\\d++\\.\\d++");
     private static final double MAX_EXACT_INTEGER = 0x1p53;
@@ -25,6 +29,21 @@ final class PersonColumn {
 
     /** Fewer digits are a round number, such as 1e+12. */
     private static final int MIN_ROUNDED_DIGIT_COUNT = 5;
+
+    /** Whom an attribute describes, and the options that concern it. */
+    enum Owner {
+        PERSON("--attributes", "--categorical"),
+        /** A missing number is NaN, which makes the attribute floating-point. */
+        EDGE("--edge-attributes", "--edge-categorical");
+
+        private final String selectionOption;
+        private final String categoricalOption;
+
+        Owner(String selectionOption, String categoricalOption) {
+            this.selectionOption = selectionOption;
+            this.categoricalOption = categoricalOption;
+        }
+    }
 
     private enum Kind {
         MISSING,
@@ -43,6 +62,7 @@ final class PersonColumn {
     private record Example(Row row, int column) {}
 
     private final String name;
+    private final Owner owner;
     private final boolean isDeclaredCategorical;
     private final ImportOptions options;
     private final Map<Kind, Example> examples = new ConcurrentHashMap<>();
@@ -53,12 +73,28 @@ final class PersonColumn {
     /** Whether a fraction, or a long number with all its digits, shows that the column has no rounded codes. */
     private volatile boolean excludesRounding;
 
-    PersonColumn(String name, boolean isDeclaredCategorical, ImportOptions options) {
-        this.name = name;
+    AttributeColumn(String name, Owner owner, boolean isDeclaredCategorical, ImportOptions options) {
+ this.name = name;
+ this.owner = owner;
         this.isDeclaredCategorical = isDeclaredCategorical;
         this.options = options;
         numberParser = new NumberParser(options.usesDecimalComma);
-        dictionary = new CategoryDictionary(name, "List the columns to import with --attributes.");
+        dictionary = new CategoryDictionary(name, "List the columns to import with " + owner.selectionOption + ".");
+    }
+
+    /** Returns the attribute name of {@code column}. A table without a header starts with the columns {@code defaultNames}. */
+    static String deriveName(Table table, int column, List<String> defaultNames) {
+        String name = table.getColumnName(column);
+        if (name.isEmpty()) {
+            return !table.hasHeader() && column < defaultNames.size() ? defaultNames.get(column) : "column_" + (column + 1);
+        }
+        checkInput(
+                name.indexOf('\uFFFD') < 0,
+                "%s: the column name %s %s",
+                table.getFile(),
+                Row.quoteText(name),
+                Row.UNDECODABLE_CAUSE);
+        return Normalizer.normalize(name.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
     }
 
     /** Records the kind of one value. Thread-safe. */
@@ -120,7 +156,7 @@ final class PersonColumn {
         if (isDeclaredCategorical) {
             return;
         }
-        String advice = "To import the column as labels, set --categorical " + name + ".";
+        String advice = "To import the column as labels, set " + owner.categoricalOption + " " + name + ".";
         rejectKind(
                 Kind.LOCALIZED,
                 "is ambiguous. Set --decimal-comma if and only if the decimal separator is a comma, and remove thousands separators. "
@@ -129,7 +165,7 @@ final class PersonColumn {
             rejectKind(
                     Kind.ABBREVIATED,
                     "may have been rounded by a spreadsheet, which merges different codes. Save the column with"
-                            + " all its digits, or omit it with --attributes.");
+                            + " all its digits, or omit it with " + owner.selectionOption + ".");
         }
         boolean hasFloats = examples.containsKey(Kind.FLOAT);
         if (hasFloats || (examples.containsKey(Kind.INTEGER) && !examples.containsKey(Kind.CODE))) {
@@ -137,13 +173,14 @@ final class PersonColumn {
             rejectKind(
                     Kind.CODE,
                     "has a leading zero or exceeds 64 bits, but other values of the column are fractions. " + advice);
-            if (options.missingValue == null) {
+            if (owner == Owner.PERSON && options.missingValue == null) {
                 rejectKind(
                         Kind.MISSING,
                         "is a missing value. Set --missing-value to the number that replaces it. " + advice);
             }
             numberParser.checkSeparators(name);
-            type = hasFloats ? AttributeType.FLOAT : AttributeType.INTEGER;
+            boolean hasNan = owner == Owner.EDGE && examples.containsKey(Kind.MISSING);
+ type = hasFloats || hasNan ? AttributeType.FLOAT : AttributeType.INTEGER;
         }
     }
 
@@ -179,8 +216,7 @@ final class PersonColumn {
             case CATEGORICAL -> dictionary.encodeLabel("");
             case INTEGER -> Objects.requireNonNull(options.missingValue);
             case FLOAT ->
-                Double.doubleToLongBits(
-                        Objects.requireNonNull(options.missingValue).doubleValue());
+                Double.doubleToLongBits(owner == Owner.EDGE ? Double.NaN : Objects.requireNonNull(options.missingValue).doubleValue());
         };
     }
 
