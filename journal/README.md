@@ -3,6 +3,9 @@
 One file per design decision, with its options, measurements and wrong guesses, and one per [bug](bugs/README.md). [docs/](../docs)
 describes the current product.
 
+The development commits between release 0.3.0 and c33da9cd were combined into that one, so the history lacks these, which entries cite: 002071f8, 059eba5f, 13316aef,
+26d02c4a, 4f7194f9, 6eb587a5, 784c8a83, 7b325ba1, a2bf4b70, beb5a559, bf89bf24 and d4110b47. Of them, 059eba5f is closest to c33da9cd.
+
 ## Measurements
 
 - [Where the main job's time goes](where-the-time-goes.md)

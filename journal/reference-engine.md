@@ -37,7 +37,7 @@ They were not timed separately; the shares are from the first profile.
 
 | Change | Share before |
 |---|--:|
-| One test of 8 leading bytes, instead of two draws per edge | 22% |
+| One test of 8 leading bytes, instead of two draws per edge | 16% |
 | The targets of per-edge signals are resolved in blocks of 64 at delivery, and only up to the edge that is needed | 17% |
 | No `new long[a][b]` per vertex, which the JVM allocates in its runtime | 14% |
 

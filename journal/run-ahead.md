@@ -97,7 +97,7 @@ or a slower network were not measured; a local cluster with 400,000 people took 
 ## Second attempt, with the event kernel
 
 With the event method, a trace of the main job had the release and the report in transit for 53% of a worker's tick, and 10% in its executors.
-Commit a64604da has the port, and the next commit reverts it. After its early changes, the kernel draws the segments that start in the
+The port was reverted, and is not in the history; commit 999d711 has the code that it started from. After its early changes, the kernel draws the segments that start in the
 tick, and encodes that tick's bucket of attempts without removing it. This needs uniform hazards, tabulated changes, no tracing, no
 threshold, and no infection into a contagious state. It ran ahead only with 8 or more workers with primaries.
 

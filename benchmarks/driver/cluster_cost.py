@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a scenario on a new local cluster with default settings, and prints the CPU time and memory of all its processes."""
+"""Runs a scenario on a new local cluster, and prints the CPU time and memory of all its processes."""
 
 import argparse
 import os

@@ -1,7 +1,7 @@
 package io.tickgraph.api.event;
 
-import java.util.List;
 import io.tickgraph.api.EdgeAttribute;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ public record AttemptBounds(
         @Nullable EdgeAttribute layer,
         int layerCount,
         @Nullable EdgeAttribute weight,
- List<EdgeAttribute> timeAttributes,
+        List<EdgeAttribute> timeAttributes,
         int[] offsets,
         double[] coefficients,
         boolean hasSenderFactors) {

@@ -36,7 +36,8 @@ public final class AttemptThresholds {
 
     /** By the length of a window, the highest survival that is not a point of its process. */
     private static final double[] LAST_SURVIVALS = IntStream.rangeClosed(0, WINDOW_TICKS)
-            .mapToDouble(length -> findMaxFailing(0x1p-53, survival -> decode(encodePoint(survival, length)) < POISSON_LIMIT))
+            .mapToDouble(length ->
+                    findMaxFailing(0x1p-53, survival -> decode(encodePoint(survival, length)) < POISSON_LIMIT))
             .toArray();
 
     private AttemptThresholds() {}

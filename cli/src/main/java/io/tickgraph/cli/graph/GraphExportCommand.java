@@ -1,8 +1,5 @@
 package io.tickgraph.cli.graph;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import io.tickgraph.graph.Attribute;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.cli.console.ProgressBar;
@@ -10,6 +7,7 @@ import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.engine.results.GraphExporter;
 import io.tickgraph.engine.results.LockFile;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphSchema;
@@ -18,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -87,7 +87,8 @@ public final class GraphExportCommand implements Callable<Integer> {
             words.add("--layer-first");
         }
         Predicate<Attribute> isCategorical = attribute -> attribute.type() == AttributeType.CATEGORICAL;
-        Predicate<Attribute> isFurther = attribute -> !Set.of(GraphSchema.WEIGHT, GraphSchema.LAYER).contains(attribute.name());
+        Predicate<Attribute> isFurther =
+                attribute -> !Set.of(GraphSchema.WEIGHT, GraphSchema.LAYER).contains(attribute.name());
         if (schema.edgeAttributes().stream().anyMatch(isFurther)) {
             words.add("--source-column position:1 --target-column position:2");
             for (String name : List.of(GraphSchema.WEIGHT, GraphSchema.LAYER)) {
@@ -108,8 +109,13 @@ public final class GraphExportCommand implements Callable<Integer> {
 
     /** Adds {@code option} with the positions of the selected {@code attributes}, if there are any. */
     private static void addColumns(
-            List<String> words, String option, List<Attribute> attributes, int idColumnCount, Predicate<Attribute> isSelected) {
-        boolean hasNumericName = attributes.stream().anyMatch(attribute -> attribute.name().matches("[0-9]+"));
+            List<String> words,
+            String option,
+            List<Attribute> attributes,
+            int idColumnCount,
+            Predicate<Attribute> isSelected) {
+        boolean hasNumericName =
+                attributes.stream().anyMatch(attribute -> attribute.name().matches("[0-9]+"));
         String positions = IntStream.range(0, attributes.size())
                 .filter(index -> isSelected.test(attributes.get(index)))
                 .mapToObj(index -> (hasNumericName ? "position:" : "") + (idColumnCount + index + 1))

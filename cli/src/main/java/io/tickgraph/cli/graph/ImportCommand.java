@@ -243,8 +243,8 @@ public final class ImportCommand implements Callable<Integer> {
         options.targetColumn = targetColumn;
         options.weightColumn = weightColumn;
         options.storesLayerFirst = storesLayerFirst;
- options.edgeAttributeColumns = edgeAttributeColumns;
- options.edgeCategoricalColumns = edgeCategoricalColumns;
+        options.edgeAttributeColumns = edgeAttributeColumns;
+        options.edgeCategoricalColumns = edgeCategoricalColumns;
         options.weightScale = weightScale;
         options.layerColumn = layerColumn;
         options.delimiter = delimiter == null ? null : Delimiter.parseDelimiter(delimiter);

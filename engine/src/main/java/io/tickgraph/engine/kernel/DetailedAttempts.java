@@ -1,13 +1,12 @@
 package io.tickgraph.engine.kernel;
 
-import io.tickgraph.graph.Column;
-import io.tickgraph.api.VertexBlock;
-import io.tickgraph.api.ValueType;
-import io.tickgraph.api.EdgeAttribute;
 import static io.tickgraph.api.event.AttemptProcess.WINDOW_TICKS;
 import static io.tickgraph.api.event.EventProgram.THRESHOLD_INDEX;
 import static io.tickgraph.engine.kernel.Windows.MAX_ROW_COUNT;
 
+import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.event.EventProgram;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -16,6 +15,7 @@ import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.memory.WordList;
 import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 
@@ -46,9 +46,9 @@ final class DetailedAttempts implements AttemptSource {
         final long[] layers = new long[MAX_ROW_COUNT];
         final double[] weights = new double[MAX_ROW_COUNT];
         /** By the index of an edge attribute. */
- double[][] times = {};
+        double[][] times = {};
 
- final long[] keys = new long[MAX_ROW_COUNT];
+        final long[] keys = new long[MAX_ROW_COUNT];
         final long[][] words = new long[EventProgram.WORD_COUNT][MAX_ROW_COUNT];
     }
 

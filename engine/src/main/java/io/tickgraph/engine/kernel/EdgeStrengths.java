@@ -66,7 +66,8 @@ record EdgeStrengths(
                 weights,
                 hasRealWeights,
                 targetBits,
-                bounds.timeAttributes().isEmpty() && targetBits + getBitWidth(layers) + getBitWidth(weights) < Integer.SIZE,
+                bounds.timeAttributes().isEmpty()
+                        && targetBits + getBitWidth(layers) + getBitWidth(weights) < Integer.SIZE,
                 layerBits,
                 weightBits);
     }

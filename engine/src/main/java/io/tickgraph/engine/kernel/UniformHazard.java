@@ -1,10 +1,8 @@
 package io.tickgraph.engine.kernel;
 
-import static io.tickgraph.api.event.AttemptThresholds.findMaxFailing;
 import static io.tickgraph.api.event.AttemptProcess.POISSON_LIMIT;
 import static io.tickgraph.api.event.AttemptProcess.WINDOW_TICKS;
-
-
+import static io.tickgraph.api.event.AttemptThresholds.findMaxFailing;
 
 /**
  * One hazard as bounds on the {@linkplain EdgeProcess survival}, so that no attempt needs a logarithm.
@@ -20,7 +18,8 @@ record UniformHazard(
         double[] survivals = new double[WINDOW_TICKS + 1];
         for (int length = 1; length <= WINDOW_TICKS; length++) {
             int tickCount = length;
-            survivals[length] = findMaxFailing(0, survival -> EdgeProcess.computeThreshold(survival, tickCount) < limit);
+            survivals[length] =
+                    findMaxFailing(0, survival -> EdgeProcess.computeThreshold(survival, tickCount) < limit);
         }
         return new UniformHazard(
                 survivals,

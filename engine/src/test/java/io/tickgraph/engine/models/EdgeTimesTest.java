@@ -71,7 +71,11 @@ class EdgeTimesTest extends ModelTestBase {
     void scalesHazardByActivePartOfTick(String values, String keys, double fraction) throws IOException {
         int edgeCount = 40_000;
         ModelRun run = ModelRun.runModel(
-                importEdges(edgeCount, values), 1, MODEL, "transmissions.0.probability=0.6", "edge_times={" + keys + "}");
+                importEdges(edgeCount, values),
+                1,
+                MODEL,
+                "transmissions.0.probability=0.6",
+                "edge_times={" + keys + "}");
 
         assertBinomial(edgeCount, 1 - Math.pow(0.4, fraction), run.getFinalCount("E"));
     }
@@ -112,7 +116,8 @@ class EdgeTimesTest extends ModelTestBase {
             1,4                   | traceable_ticks=3                            | expected at least one of the keys
             """)
     void refusesInvalidOrAmbiguousTimes(String values, String keys, String expectedText) throws IOException {
-        assertRefused(importEdges(1, values), expectedText, "transmissions.0.probability=0", "edge_times={" + keys + "}");
+        assertRefused(
+                importEdges(1, values), expectedText, "transmissions.0.probability=0", "edge_times={" + keys + "}");
     }
 
     @Test

@@ -81,9 +81,14 @@ class EpidemicDifferentialTest extends ModelTestBase {
         boolean directed = random.nextInt(4) == 0;
         List<TestEdge> edges = generateEdges(random, directed);
         Graph graph = createGraph(
-                LongStream.range(0, RandomScenario.PERSON_COUNT).toArray(), edges, directed, random.nextInt(1, 6), hasTimes);
+                LongStream.range(0, RandomScenario.PERSON_COUNT).toArray(),
+                edges,
+                directed,
+                random.nextInt(1, 6),
+                hasTimes);
         int[] stageTicks = {0, random.nextInt(1, 8), random.nextInt(8, 15), RandomScenario.LAST_TICK + 1};
-        String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'" + (hasTimes ? "\n" + generator.generateEdgeTimes() : "");
+        String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'"
+                + (hasTimes ? "\n" + generator.generateEdgeTimes() : "");
         List<Entry> entries = generateEntries(generator, disease, stageTicks);
         // In half of the lineages, each fork has another seed.
         IntToLongFunction seedByTick = tick -> seed

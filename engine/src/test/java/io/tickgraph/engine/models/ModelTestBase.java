@@ -1,10 +1,8 @@
 package io.tickgraph.engine.models;
 
-import io.tickgraph.graph.importer.ImportOptions;
-import io.tickgraph.graph.importer.GraphImporter;
-import io.tickgraph.engine.models.naive.ContactTimes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.engine.models.naive.ContactTimes;
 import io.tickgraph.engine.testing.GraphRows;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
@@ -12,6 +10,8 @@ import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.graph.importer.GraphImporter;
+import io.tickgraph.graph.importer.ImportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,7 +84,8 @@ abstract class ModelTestBase {
     }
 
     /** With {@code hasTimes}, the edges also have the attributes of {@link ContactTimes#deriveTimes}. */
-    Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed, int shardCount, boolean hasTimes) throws IOException {
+    Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed, int shardCount, boolean hasTimes)
+            throws IOException {
         List<Attribute> attributes = List.of(
                 Attribute.ofCategories("layer", List.of("home", "school")),
                 Attribute.ofFloat("weight"),
@@ -107,7 +108,15 @@ abstract class ModelTestBase {
         }
         for (TestEdge edge : edges) {
             var times = ContactTimes.deriveTimes(edge.source(), edge.target());
-            long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight()), times.start(), Double.doubleToLongBits(times.end()), times.startHour(), times.endHour(), ContactTimes.WEEKDAY_LABELS.indexOf(times.weekdays())};
+            long[] values = {
+                edge.layer(),
+                Double.doubleToLongBits(edge.weight()),
+                times.start(),
+                Double.doubleToLongBits(times.end()),
+                times.startHour(),
+                times.endHour(),
+                ContactTimes.WEEKDAY_LABELS.indexOf(times.weekdays())
+            };
             rows.addEdge(edge.source(), edge.target(), Arrays.copyOf(values, attributeCount));
         }
         rows.writeGraph(getGraphPath(graphs.size()), schema, shardCount);

@@ -68,7 +68,9 @@ class SchoolContactsTest extends ModelTestBase {
     private record Estimate(double mean, double standardError) {
         static Estimate ofValues(double[] values) {
             double mean = Arrays.stream(values).average().orElseThrow();
-            double squareSum = Arrays.stream(values).map(value -> (value - mean) * (value - mean)).sum();
+            double squareSum = Arrays.stream(values)
+                    .map(value -> (value - mean) * (value - mean))
+                    .sum();
             return new Estimate(mean, Math.sqrt(squareSum) / values.length);
         }
     }

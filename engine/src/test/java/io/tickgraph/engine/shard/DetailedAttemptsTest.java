@@ -1,6 +1,5 @@
 package io.tickgraph.engine.shard;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tickgraph.engine.shard.KernelEquivalenceTest.applyChange;
 import static io.tickgraph.engine.shard.KernelEquivalenceTest.loadModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -135,7 +135,11 @@ class DetailedAttemptsTest {
         var random = new SplittableRandom(1);
         try (TestGraph graph = createGraph(random, 70_000, 1, LAYERS.get(1), WEIGHTS.get(weightsIndex))) {
             ModelDefinition model = loadModel(
-                    graph, createScenario(1, "layer_factors=[{layers=1, factor=3}]; outputs.transitions=true" + (hasTimes ? "; edge_times={end='minutes', unit='hour', origin=300}" : "")));
+                    graph,
+                    createScenario(
+                            1,
+                            "layer_factors=[{layers=1, factor=3}]; outputs.transitions=true"
+                                    + (hasTimes ? "; edge_times={end='minutes', unit='hour', origin=300}" : "")));
             try (var run = new DifferentialRun(graph, model, model, random)) {
                 for (int tick = 0; tick < 6; tick++) {
                     run.compareNextTick();

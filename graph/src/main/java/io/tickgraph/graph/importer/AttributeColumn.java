@@ -1,18 +1,19 @@
 package io.tickgraph.graph.importer;
 
-import java.util.Locale;
-import java.text.Normalizer;
-import io.tickgraph.graph.table.Table;
 import static io.tickgraph.graph.InputChecks.checkInput;
+
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.Table;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.text.Normalizer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,8 +75,8 @@ final class AttributeColumn {
     private volatile boolean excludesRounding;
 
     AttributeColumn(String name, Owner owner, boolean isDeclaredCategorical, ImportOptions options) {
- this.name = name;
- this.owner = owner;
+        this.name = name;
+        this.owner = owner;
         this.isDeclaredCategorical = isDeclaredCategorical;
         this.options = options;
         numberParser = new NumberParser(options.usesDecimalComma);
@@ -86,7 +87,9 @@ final class AttributeColumn {
     static String deriveName(Table table, int column, List<String> defaultNames) {
         String name = table.getColumnName(column);
         if (name.isEmpty()) {
-            return !table.hasHeader() && column < defaultNames.size() ? defaultNames.get(column) : "column_" + (column + 1);
+            return !table.hasHeader() && column < defaultNames.size()
+                    ? defaultNames.get(column)
+                    : "column_" + (column + 1);
         }
         checkInput(
                 name.indexOf('\uFFFD') < 0,
@@ -180,7 +183,7 @@ final class AttributeColumn {
             }
             numberParser.checkSeparators(name);
             boolean hasNan = owner == Owner.EDGE && examples.containsKey(Kind.MISSING);
- type = hasFloats || hasNan ? AttributeType.FLOAT : AttributeType.INTEGER;
+            type = hasFloats || hasNan ? AttributeType.FLOAT : AttributeType.INTEGER;
         }
     }
 
@@ -216,7 +219,10 @@ final class AttributeColumn {
             case CATEGORICAL -> dictionary.encodeLabel("");
             case INTEGER -> Objects.requireNonNull(options.missingValue);
             case FLOAT ->
-                Double.doubleToLongBits(owner == Owner.EDGE ? Double.NaN : Objects.requireNonNull(options.missingValue).doubleValue());
+                Double.doubleToLongBits(
+                        owner == Owner.EDGE
+                                ? Double.NaN
+                                : Objects.requireNonNull(options.missingValue).doubleValue());
         };
     }
 

@@ -28,7 +28,8 @@ final class EdgeAttributeReader {
 
     private final List<AttributeColumn> attributes;
 
-    private EdgeAttributeReader(List<Table> tables, List<List<Integer>> columnsByPart, List<AttributeColumn> attributes) {
+    private EdgeAttributeReader(
+            List<Table> tables, List<List<Integer>> columnsByPart, List<AttributeColumn> attributes) {
         this.tables = tables;
         this.columnsByPart = columnsByPart;
         this.attributes = attributes;
@@ -52,7 +53,8 @@ final class EdgeAttributeReader {
     static EdgeAttributeReader inspectTables(
             List<Table> tables, List<EdgeColumns> columnsByPart, List<String> defaultNames, ImportOptions options)
             throws IOException {
-        List<List<Integer>> columns = columnsByPart.stream().map(EdgeColumns::attributes).toList();
+        List<List<Integer>> columns =
+                columnsByPart.stream().map(EdgeColumns::attributes).toList();
         if (columns.getFirst().isEmpty()) {
             return EMPTY;
         }
@@ -67,7 +69,8 @@ final class EdgeAttributeReader {
                     first.getFile(),
                     Row.quoteText(name));
         }
-        List<Integer> categorical = resolveCategorical(first, defaultNames, options).toList();
+        List<Integer> categorical =
+                resolveCategorical(first, defaultNames, options).toList();
         List<AttributeColumn> attributes = IntStream.range(0, names.size())
                 .mapToObj(index -> new AttributeColumn(
                         names.get(index),
@@ -75,7 +78,8 @@ final class EdgeAttributeReader {
                         categorical.contains(columns.getFirst().get(index))
                                 || IntStream.range(0, tables.size())
                                         .anyMatch(part -> tables.get(part)
-                                                        .getColumnType(columns.get(part).get(index))
+                                                        .getColumnType(columns.get(part)
+                                                                .get(index))
                                                 == ColumnType.STRING),
                         options))
                 .toList();
@@ -97,7 +101,9 @@ final class EdgeAttributeReader {
     void addValues(RecordSink sink, Row row, int part) {
         for (int index = 0; index < attributes.size(); index++) {
             int column = columnsByPart.get(part).get(index);
-            sink.addValue(attributes.get(index).encodeField(row, column, tables.get(part).getColumnType(column)));
+            sink.addValue(attributes
+                    .get(index)
+                    .encodeField(row, column, tables.get(part).getColumnType(column)));
         }
     }
 

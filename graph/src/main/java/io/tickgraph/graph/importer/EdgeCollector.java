@@ -17,7 +17,7 @@ final class EdgeCollector {
     private final boolean hasLayers;
     private final boolean storesLayerFirst;
     private final EdgeAttributeReader attributes;
- private final RecordStore store;
+    private final RecordStore store;
     private final NumberParser weightParser;
     private final CategoryDictionary layers =
             new CategoryDictionary(GraphSchema.LAYER, "Set --layer-column to another column or to none.");
@@ -28,7 +28,12 @@ final class EdgeCollector {
     }
 
     /** Each {@link #addEdge} must be followed by {@link EdgeAttributeReader#addValues}. */
-    EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers, EdgeAttributeReader attributes) {
+    EdgeCollector(
+            ImportContext context,
+            boolean directed,
+            boolean hasWeights,
+            boolean hasLayers,
+            EdgeAttributeReader attributes) {
         this.attributes = attributes;
         this.context = context;
         this.directed = directed;
@@ -39,7 +44,9 @@ final class EdgeCollector {
                 this.hasWeights || context.options().weightScale == 1,
                 "--weight-scale multiplies the weights, but the edges have none. Set --weight-column, or omit --weight-scale.");
         storesLayerFirst = context.options().storesLayerFirst;
-        store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0) + attributes.getAttributeCount());
+        store = new RecordStore(
+                context.spillDirectory(),
+                1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0) + attributes.getAttributeCount());
     }
 
     boolean isDirected() {
@@ -105,6 +112,6 @@ final class EdgeCollector {
             records.addCategoricalAttribute(layers, context.options().similarLabels);
         }
         attributes.declareAttributes(records);
- return records;
+        return records;
     }
 }

@@ -33,7 +33,7 @@ record EdgeColumns(int source, int target, int weight, int layer, List<Integer> 
         int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn, options.edgePaths);
         int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn, options.edgePaths);
         List<Integer> attributes = EdgeAttributeReader.resolveColumns(table, List.of(), options);
- boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
+        boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
                 ? format == ImportFormat.GRAPHALYTICS && table.getStoredColumnCount() == 3
                 : table.getStoredColumnCount() >= 3;
         if (hasWeightInColumn3 && options.weightColumn == null && layer != 2 && !attributes.contains(2)) {
@@ -75,7 +75,8 @@ record EdgeColumns(int source, int target, int weight, int layer, List<Integer> 
                 findIndex.applyAsInt(source),
                 findIndex.applyAsInt(target),
                 findIndex.applyAsInt(weight),
-                findIndex.applyAsInt(layer), attributes.stream().map(findIndex::applyAsInt).toList());
+                findIndex.applyAsInt(layer),
+                attributes.stream().map(findIndex::applyAsInt).toList());
     }
 
     /** Returns each of {@code parts} with the rule for comments that suits the positions of its id columns. */
@@ -102,7 +103,8 @@ record EdgeColumns(int source, int target, int weight, int layer, List<Integer> 
                     table.getFile(),
                     describeColumn(table, column));
         }
-        checkInput( streamUsedColumns().distinct().count() == streamUsedColumns().count(),
+        checkInput(
+                streamUsedColumns().distinct().count() == streamUsedColumns().count(),
                 "%s: --source-column, --target-column, --weight-column and --layer-column must be different columns. %s",
                 table.getFile(),
                 ColumnRole.describeColumns(table));
@@ -134,7 +136,10 @@ record EdgeColumns(int source, int target, int weight, int layer, List<Integer> 
     }
 
     private IntStream streamUsedColumns() {
-        return IntStream.concat(IntStream.of(source, target, weight, layer), attributes.stream().mapToInt(column -> column)).filter(column -> column >= 0);
+        return IntStream.concat(
+                        IntStream.of(source, target, weight, layer),
+                        attributes.stream().mapToInt(column -> column))
+                .filter(column -> column >= 0);
     }
 
     private List<Integer> findUnusedColumns(Table table) {

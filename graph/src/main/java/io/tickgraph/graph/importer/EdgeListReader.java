@@ -49,7 +49,8 @@ final class EdgeListReader {
                 context,
                 context.options().isDirected(directed || konectHeader == KonectHeader.ASYM),
                 columnsByPart.getFirst().weight() >= 0,
-                columnsByPart.getFirst().layer() >= 0, attributes);
+                columnsByPart.getFirst().layer() >= 0,
+                attributes);
         TableScanner.scanRows(edgeTables, part -> {
             Table table = tables.get(part);
             EdgeColumns columns = columnsByPart.get(part);
@@ -77,7 +78,7 @@ final class EdgeListReader {
                         context.idParser().parseId(row, target),
                         collector.parseWeight(row, columns.weight(), weightType),
                         columns.layer() < 0 ? "" : row.getField(columns.layer()));
- attributes.addValues(sink, row, part);
+                attributes.addValues(sink, row, part);
             });
         });
         declaredCounts.checkCounts();

@@ -39,7 +39,7 @@ public final class ImportOptions {
 
     /** Likewise, for columns that are categorical even if they hold numbers. */
     public List<String> edgeCategoricalColumns = List.of();
-    
+
     public double weightScale = 1;
     public @Nullable Boolean usesDecimalComma;
     public SimilarLabels similarLabels = SimilarLabels.REFUSE;

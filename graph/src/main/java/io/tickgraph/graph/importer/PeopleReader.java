@@ -13,7 +13,6 @@ import io.tickgraph.graph.table.TableScanner;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,7 +20,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,7 +80,10 @@ final class PeopleReader {
                 .toArray();
         attributes = Arrays.stream(attributeColumns)
                 .mapToObj(column -> new AttributeColumn(
-                        columnNames.get(column), AttributeColumn.Owner.PERSON, categorical.contains(column) || hasStringType(column), options))
+                        columnNames.get(column),
+                        AttributeColumn.Owner.PERSON,
+                        categorical.contains(column) || hasStringType(column),
+                        options))
                 .toList();
         store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
         List<String> ignoredNames = IntStream.range(0, columnNames.size())
@@ -137,9 +138,10 @@ final class PeopleReader {
             checkInput(
                     names.add(name),
                     "%s: several columns are named %s.",
-                    table.getFile(), Row.quoteText(table.getColumnName(column).isEmpty() ? name : table.getColumnName(column)));
- }
- return List.copyOf(names);
+                    table.getFile(),
+                    Row.quoteText(table.getColumnName(column).isEmpty() ? name : table.getColumnName(column)));
+        }
+        return List.copyOf(names);
     }
 
     private List<Integer> resolveColumns(List<String> selections, String optionName) {
@@ -284,8 +286,9 @@ final class PeopleReader {
                     Row.quoteText(attribute.getName()));
         }
         context.notes().add(description + " Their attributes are missing values.");
-        long[] values =
-                attributes.stream().mapToLong(AttributeColumn::encodeMissingValue).toArray();
+        long[] values = attributes.stream()
+                .mapToLong(AttributeColumn::encodeMissingValue)
+                .toArray();
         var words = new LongArrayList();
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             if (words.size() >= RecordSink.SEGMENT_WORD_COUNT) {

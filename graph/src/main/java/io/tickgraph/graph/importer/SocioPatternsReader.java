@@ -1,7 +1,5 @@
 package io.tickgraph.graph.importer;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.spill.RecordStore;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class SocioPatternsReader {
     static final List<String> METADATA_COLUMNS = List.of("id", "class", "gender");
 
     private static final List<String> CONTACT_COLUMNS = List.of("time");
- private static final Set<String> METADATA_GENDERS = Set.of("F", "M", "U", "Unknown");
+    private static final Set<String> METADATA_GENDERS = Set.of("F", "M", "U", "Unknown");
     private static final int SECONDS_PER_ROW = 20;
 
     private record Pair(VertexId lowerId, VertexId higherId) {}
@@ -63,12 +63,17 @@ final class SocioPatternsReader {
                     collector.addEdge(sink, row, pair.lowerId(), pair.higherId(), 1, "");
                     attributes.addValues(sink, row, part);
                 } else {
-                    contacts.merge(pair, new Contact(row, 1), (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
+                    contacts.merge(
+                            pair,
+                            new Contact(row, 1),
+                            (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
                 }
             }));
         });
         checkInput(
-                (contacts.isEmpty() && collector.countEdges() == 0) || hasTargetOtherThanGender || options.idType != null,
+                (contacts.isEmpty() && collector.countEdges() == 0)
+                        || hasTargetOtherThanGender
+                        || options.idType != null,
                 "%s: every id j is F, M, U or Unknown, as in the metadata file \"id class gender\". Import the contact file "
                         + "and give this one with --people, or set --ids text if these are ids.",
                 files.getFirst());
@@ -133,7 +138,12 @@ final class SocioPatternsReader {
                 sourceColumn != targetColumn,
                 "%s: --source-column and --target-column must be different columns.",
                 table.getFile());
-        var columns = new EdgeColumns(sourceColumn, targetColumn, -1, -1, EdgeAttributeReader.resolveColumns(table, CONTACT_COLUMNS, context.options()));
+        var columns = new EdgeColumns(
+                sourceColumn,
+                targetColumn,
+                -1,
+                -1,
+                EdgeAttributeReader.resolveColumns(table, CONTACT_COLUMNS, context.options()));
         columns.validateColumns(table);
         return columns;
     }
@@ -156,7 +166,11 @@ final class SocioPatternsReader {
             if (!hasTargetOtherThanGender && !METADATA_GENDERS.contains(row.getField(targetColumn))) {
                 hasTargetOtherThanGender = true;
             }
-            addContact.accept(row, sourceId.number() <= targetId.number() ? new Pair(sourceId, targetId) : new Pair(targetId, sourceId));
+            addContact.accept(
+                    row,
+                    sourceId.number() <= targetId.number()
+                            ? new Pair(sourceId, targetId)
+                            : new Pair(targetId, sourceId));
             if (readsClasses) {
                 recordClass(row, sourceId, 3);
                 recordClass(row, targetId, 4);

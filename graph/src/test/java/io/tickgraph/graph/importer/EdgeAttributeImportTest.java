@@ -31,8 +31,8 @@ final class EdgeAttributeImportTest extends ImportFixture {
         ImportOptions whole = createOptions("edges.csv", "source,target,start,site\n1,2,5,x\n1,2,3,y\n2,1,5,w\n");
         whole.edgeAttributeColumns = List.of("start", "site");
         String expectedHash = runImport(whole).manifest().contentHash();
-        ImportOptions parts =
-                createPartOptions("site,source,target,start\nw,2,1,5\n", "start,target,source,site\n3,2,1,y\n5,2,1,x\n");
+        ImportOptions parts = createPartOptions(
+                "site,source,target,start\nw,2,1,5\n", "start,target,source,site\n3,2,1,y\n5,2,1,x\n");
         parts.edgeAttributeColumns = List.of("site", "start", "site");
 
         assertEquals(expectedHash, runImport(parts).manifest().contentHash());

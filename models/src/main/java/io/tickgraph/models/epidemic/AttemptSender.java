@@ -52,7 +52,8 @@ record AttemptSender(
         EdgeTimes times = function.times();
         for (int index = 0; times != null && index < senders.getRowCount(); index++) {
             int row = index;
-            weights[row] *= times.computeActiveFraction(attribute -> timeColumns[attribute.index()][row], senders.getTick());
+            weights[row] *=
+                    times.computeActiveFraction(attribute -> timeColumns[attribute.index()][row], senders.getTick());
         }
         long[][] columns = payloads.encodePayloads(senders, senders.readLongs(fields.state()));
         function.encodeExposures(senders, columns, layers, weights, senders.getRowCount(), words);

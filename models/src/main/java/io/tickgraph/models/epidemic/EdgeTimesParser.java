@@ -56,7 +56,8 @@ record EdgeTimesParser(Parameter table, GraphSchema graph, Calendar calendar) {
             throw table.createError("expected dates in both start and end, or numbers in both");
         }
         Parameter unitName = table.get("unit");
-        if (hasNumbers != unitName.isPresent() || (!hasNumbers && table.get("origin").isPresent())) {
+        if (hasNumbers != unitName.isPresent()
+                || (!hasNumbers && table.get("origin").isPresent())) {
             throw table.createError(
                     hasNumbers
                             ? "start or end has numbers, so set unit to one of " + Parameters.formatNames(UNITS)
@@ -111,8 +112,9 @@ record EdgeTimesParser(Parameter table, GraphSchema graph, Calendar calendar) {
         }
         EdgeAttribute attribute = findAttribute(parameter);
         if (attribute.type() != ValueType.CATEGORY) {
-            throw parameter.createError("attribute '" + attribute.name()
-                    + "' has numbers, whose first weekday is ambiguous; expected labels such as 'mon-fri' or 'sat sun'");
+            throw parameter.createError(
+                    "attribute '" + attribute.name()
+                            + "' has numbers, whose first weekday is ambiguous; expected labels such as 'mon-fri' or 'sat sun'");
         }
         return EdgeValue.ofLabels(attribute, label -> parseWeekdayMask(parameter, label));
     }

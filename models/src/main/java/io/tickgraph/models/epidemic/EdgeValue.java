@@ -1,10 +1,10 @@
 package io.tickgraph.models.epidemic;
 
-import java.util.regex.Pattern;
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +32,23 @@ record EdgeValue(@Nullable EdgeAttribute attribute, double @Nullable [] valuesBy
 
     /** {@code parseLabel} converts the labels that are not missing. */
     static EdgeValue ofLabels(EdgeAttribute attribute, ToDoubleFunction<String> parseLabel) {
- return hasNoValues(attribute) ? ABSENT : new EdgeValue(
-                attribute,
-                attribute.labels().stream()
-                        .mapToDouble(label -> MISSING_LABEL.matcher(label).matches() ? Double.NaN : parseLabel.applyAsDouble(label))
-                        .toArray(),
-                0);
+        return hasNoValues(attribute)
+                ? ABSENT
+                : new EdgeValue(
+                        attribute,
+                        attribute.labels().stream()
+                                .mapToDouble(
+                                        label -> MISSING_LABEL.matcher(label).matches()
+                                                ? Double.NaN
+                                                : parseLabel.applyAsDouble(label))
+                                .toArray(),
+                        0);
     }
 
     /** The importer makes an empty column a category. */
     private static boolean hasNoValues(EdgeAttribute attribute) {
-        return attribute.type() == ValueType.CATEGORY && attribute.labels().stream().allMatch(MISSING_LABEL.asMatchPredicate());
+        return attribute.type() == ValueType.CATEGORY
+                && attribute.labels().stream().allMatch(MISSING_LABEL.asMatchPredicate());
     }
 
     boolean hasNumericAttribute() {

@@ -71,7 +71,7 @@ record EventCompiler(PersonUpdates people, ExposureFunction function) {
                 || restrictions.readsLayer()
                 || function.alwaysReadsLayer()
                 || function.strength().weight() != null
- || function.times() != null
+                || function.times() != null
                 || recipients.variants() != null
                 || recipients.protection() != null
                 || !(recipients.trial().susceptibility() instanceof PersonFactor.Stratified(StratifiedValue factor))

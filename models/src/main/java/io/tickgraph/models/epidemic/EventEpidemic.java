@@ -92,7 +92,7 @@ record EventEpidemic(
     @Override
     public void initializeWithoutSending(VertexBlock block) {
         sender.checkTimes(block);
- people.initializePeople(block);
+        people.initializePeople(block);
     }
 
     @Override
@@ -118,7 +118,7 @@ record EventEpidemic(
     @Override
     public void adaptWithoutSending(VertexBlock block) {
         sender.checkTimes(block);
- long[] differences = block.readTimers(people.fields().exitTick());
+        long[] differences = block.readTimers(people.fields().exitTick());
         long[] states = people.adaptPeople(block);
         long[] exitTicks = block.readTimers(people.fields().exitTick());
         for (int row = 0; row < block.getRowCount(); row++) {
@@ -140,8 +140,9 @@ record EventEpidemic(
     }
 
     @Override
-    public void encodeExposures(VertexBlock senders, long[] layers, double[] weights, double[][] times, long[][] words) {
- sender.encodeExposures(senders, layers, weights, times, words);
+    public void encodeExposures(
+            VertexBlock senders, long[] layers, double[] weights, double[][] times, long[][] words) {
+        sender.encodeExposures(senders, layers, weights, times, words);
     }
 
     @Override

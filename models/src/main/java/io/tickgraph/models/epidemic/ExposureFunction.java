@@ -17,8 +17,8 @@ record ExposureFunction(
         int[][] contactClasses,
         Layers layers,
         ContactStrength strength,
- @Nullable EdgeTimes times,
- BySendingTick<Restrictions> restrictions,
+        @Nullable EdgeTimes times,
+        BySendingTick<Restrictions> restrictions,
         boolean sharesLayers,
         boolean alwaysReadsLayer,
         @Nullable InheritedInfectivity inheritedInfectivity)
@@ -38,7 +38,11 @@ record ExposureFunction(
         return new ExposureFunction(
                 table.contactClasses(),
                 readsLayer ? layers : Layers.SINGLE,
-                strength, EdgeTimesParser.parseTimes(configuration.stage(), configuration.builder().getGraph()), restrictions, restrictions.inherited().layers().equals(layers),
+                strength,
+                EdgeTimesParser.parseTimes(
+                        configuration.stage(), configuration.builder().getGraph()),
+                restrictions,
+                restrictions.inherited().layers().equals(layers),
                 table.dependsOnLayer() || strength.dependsOnLayer(),
                 inheritedInfectivity);
     }

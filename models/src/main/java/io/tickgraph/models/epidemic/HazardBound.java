@@ -66,7 +66,9 @@ record HazardBound(
         return new AttemptBounds(
                 layers.count() == 1 ? null : layers.attribute(),
                 layers.count(),
-                bound.weight, function.times() == null ? List.of() : function.times().listAttributes(), offsets,
+                bound.weight,
+                function.times() == null ? List.of() : function.times().listAttributes(),
+                offsets,
                 coefficients,
                 hasSenderFactors);
     }

@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import org.jspecify.annotations.Nullable;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
@@ -8,6 +7,7 @@ import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tracing interventions of one stage. They follow the edges on which a contact takes place: no self-loop, none that {@link EdgeTimes#isTraceable} excludes, and none
@@ -16,7 +16,12 @@ import java.util.stream.Stream;
  * <p>A signal is encoded as an {@link Exposure} whose index has bit i for rule i. If no closure depends on the sender,
  * the payload is that index alone.
  */
-record TracingRules(Rule[] rules, ContactStrength strength, @Nullable EdgeTimes times, Restrictions restrictions, boolean describesSender) {
+record TracingRules(
+        Rule[] rules,
+        ContactStrength strength,
+        @Nullable EdgeTimes times,
+        Restrictions restrictions,
+        boolean describesSender) {
     private static final int MAX_RULE_COUNT = Byte.SIZE;
 
     /** Each contact of a detected case on one of {@code layers} is traced with {@code contactProbability}. */
@@ -45,7 +50,7 @@ record TracingRules(Rule[] rules, ContactStrength strength, @Nullable EdgeTimes 
         return new TracingRules(
                 rules,
                 ContactStrength.parseStrength(stage, configuration.builder().getGraph()),
- EdgeTimesParser.parseTimes(stage, configuration.builder().getGraph()),
+                EdgeTimesParser.parseTimes(stage, configuration.builder().getGraph()),
                 restrictions,
                 computePayloadBytes(stage, restrictions.format()) > 1);
     }
@@ -81,7 +86,9 @@ record TracingRules(Rule[] rules, ContactStrength strength, @Nullable EdgeTimes 
                 tracedMask |= 1 << index;
             }
         }
-        if (tracedMask == 0 || signal.getSourceId() == signal.getTargetId() || (times != null && !times.isTraceable(signal, signal.getTick()))) {
+        if (tracedMask == 0
+                || signal.getSourceId() == signal.getTargetId()
+                || (times != null && !times.isTraceable(signal, signal.getTick()))) {
             return false;
         }
         return restrictions.restrictSignal(signal, layer, strength.computeStrength(signal, layer), tracedMask, true);

@@ -16,7 +16,7 @@ record NaiveSchedules(JsonNode model) {
 
     double computeFactor(Contact contact, int tick, boolean includesWeek) {
         double factor = computeTimeFactor(contact, tick, includesWeek);
- for (JsonNode schedule : model.path("schedules")) {
+        for (JsonNode schedule : model.path("schedules")) {
             if (tick >= schedule.path("start").asInt()
                     && tick <= schedule.path("end").asInt(tick)
                     && Keys.allowsName(schedule.path("layers"), contact.layer())
@@ -42,7 +42,8 @@ record NaiveSchedules(JsonNode model) {
             return 1;
         }
         if (includesWeek) {
-            return times.computeActiveFraction(keys, tick, getTicksPerDay(), NaiveIntervention.WEEKDAYS.get(getWeekday(tick)));
+            return times.computeActiveFraction(
+                    keys, tick, getTicksPerDay(), NaiveIntervention.WEEKDAYS.get(getWeekday(tick)));
         }
         return times.isTraceable(keys, tick, getTicksPerDay()) ? 1 : 0;
     }
