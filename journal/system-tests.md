@@ -84,3 +84,34 @@ to empty such a worker. The test now kills another worker, at most twice, if the
 Reading the planner showed a second way to miss a takeover. If a primary failed while its shard had a candidate and a successor, one plan
 promoted the first and handed over to the second, and recorded only a migration. It is now a takeover; `PlannerTest` has the case.
 The further kills would have hidden that defect, so they are allowed only if the migrations were recorded before the kill.
+
+## A listed primary may no longer be one
+
+The layout in the API trails the placement, and on overloaded cores the balancer moves a shard every few seconds. `BitFlipTest` once waited in
+vain for a detection. The suspects were a lost request, a discarded executor and a gap in the checksums.
+
+With eight flips per test and eight tests on six cores, 2 of 21 tests timed out in the same way. Temporary logging showed two causes, and no gap:
+
+| Cause | Evidence |
+|---|---|
+| The request went to the former primary | It arrived 29 ms after the handover had closed that worker's executor |
+| A handover closed the executor before it used the flipped state | It closed 23 ms after the flip, at the same tick |
+
+| Option | Outcome |
+|---|---|
+| Repeat the flip after a delay | Rejected: it would hide a missed detection |
+| Repeat it if the events show a migration | Rejected: it misses a primary that is still loading, and excuses a flip that hit the new primary |
+| The coordinator repeats it until a corruption is reported | Rejected: state in the product, across epochs, for one test |
+| One machine, so that nothing migrates | Rejected: no standby and no takeover |
+| Workers log each flip that they ignore, and the closing of each executor that has one | Chosen. The test repeats only such a flip, with the same bit, and still needs a detection and an event for each bit |
+
+Two tests of `WorkerFailureTest` required a takeover from the listed primary. Like the dashboard's, they now signal another worker if the events show that
+every shard of the first had migrated. They were found by reading, and had not failed.
+
+## The zoom test
+
+It read "tick 53" and later "tick 55" at the same offset from the plot's center. The page had shown the run before the test enlarged the viewport, which removed the
+scrollbar, and the chart took its new width only at the next refresh. With the refresh held back, the offset gave tick 54 at 436 pixels, 53 once the plot had grown
+under the pointer, and 55 after the next move. A first attempt to reproduce it by delaying the responses passed, because the refresh must fall between the move and the read.
+
+The chart now follows its element through a `ResizeObserver`. Tests suspend the refreshes during pointer actions, since the banner of a slow refresh also shifts the page.

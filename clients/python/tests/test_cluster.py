@@ -318,7 +318,8 @@ def test_client_follows_a_failover(
 
 
 def test_wait_outlasts_the_loss_of_the_quorum(local_cluster: LocalCluster, active_run: Run) -> None:
-    run = Cluster(local_cluster.directory, retry_timeout_seconds=1).get_run(active_run.run_id)
+    # get_run would require a response within the retry timeout.
+    run = Run(Cluster(local_cluster.directory, retry_timeout_seconds=1)._session, active_run.run_id)
 
     with ThreadPoolExecutor() as executor:
         with local_cluster.interrupt_processes(["coordinator-1", "coordinator-2"], signal.SIGKILL):

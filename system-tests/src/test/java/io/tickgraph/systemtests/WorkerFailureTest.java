@@ -3,6 +3,7 @@ package io.tickgraph.systemtests;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.EventStatus;
@@ -23,14 +24,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerFailureTest extends SystemTestBase {
+    private static final int MAX_FAULT_COUNT = 3;
+
     @ParameterizedTest
     @EnumSource(names = {"CURRENT", "EMPTY"})
     void replaysOnlyShardsOfKilledWorker(DiskState disk) throws Exception {
         TestRun run = startAuditRun(1, 4);
-        String worker = run.waitForNewCheckpoints().getFirst().worker();
+        run.waitForNewCheckpoints();
         int earlierEventCount = cluster.getClient().getEvents(run.id()).size();
 
-        cluster.killProcesses(List.of(worker));
+        String worker = causeTakeover(run, "KILL");
         disk.applyTo(cluster, worker);
         run.waitForProgress();
         cluster.startProcesses(List.of(worker));
@@ -43,11 +46,11 @@ class WorkerFailureTest extends SystemTestBase {
                 events,
                 event -> event.type().equals("takeover") && event.detail().equals("from " + worker));
         assertFalse(lostShards.isEmpty(), events::toString);
-        // On a loaded machine, another worker may miss the failure detector's timeout, which is a second fault.
+        // On a loaded machine, another worker may miss a timeout of the coordinator or of a peer, which is a second
+        // fault.
         String coordinatorLog = cluster.readLog("coordinator-1");
         Set<String> failedSources = cluster.listWorkers().stream()
-                .filter(name ->
-                        name.equals(worker) || coordinatorLog.contains(name + " is unavailable because it is silent"))
+                .filter(name -> name.equals(worker) || coordinatorLog.contains(name + " is unavailable because"))
                 .map(name -> "from " + name)
                 .collect(Collectors.toSet());
         Set<Integer> replayedShards =
@@ -152,24 +155,35 @@ class WorkerFailureTest extends SystemTestBase {
         assertRunContinues(run);
     }
 
-    /** The disks hold the shard's graph file too, which leaves only the coordinator's copy. */
+    /**
+     * The disks hold the shard's graph file too, which leaves only the coordinator's copy. The listed replicas omit a member
+     * that lags or is being added, and if such a one survives, the shard was not lost.
+     */
     @Test
     void recomputesShardAfterLossOfAllItsMachines() throws Exception {
         TestRun run = startAuditRun(1, 6);
-        cluster.destroyProcesses(run.waitForNewCheckpoints().stream()
-                .map(ShardStatus::replicas)
-                .min(Comparator.comparingInt(List::size))
-                .orElseThrow());
-        run.waitForEvent("pause", "");
-        assertRunContinues(run);
+        for (int attempt = 0; attempt < MAX_FAULT_COUNT; attempt++) {
+            List<String> holders = run.waitForNewCheckpoints().stream()
+                    .map(ShardStatus::replicas)
+                    .min(Comparator.comparingInt(List::size))
+                    .orElseThrow();
+            int pauseCount = run.getEvents("pause").size();
+            cluster.destroyProcesses(holders);
+            run.waitForProgress();
+            if (cluster.readLog("coordinator-1").contains("Coordinating runId=" + (run.id() + 1))) {
+                assertTrue(run.getEvents("pause").size() > pauseCount);
+                assertRunContinues(run);
+                return;
+            }
+            cluster.startProcesses(holders);
+        }
+        fail("None of " + MAX_FAULT_COUNT + " losses caused a recomputation");
     }
 
     @Test
     void ignoresStaleExecutorsOfResumedWorker() throws Exception {
         TestRun run = startAuditRun(1, 4);
-        String worker = run.getShards().getFirst().worker();
-        cluster.sendSignal("STOP", List.of(worker));
-        run.waitForEvent("takeover", "from " + worker);
+        String worker = causeTakeover(run, "STOP");
         run.waitForNewCheckpoints();
         cluster.sendSignal("CONT", List.of(worker));
         waitForReplicaOn(run, worker);
@@ -187,6 +201,47 @@ class WorkerFailureTest extends SystemTestBase {
         run.waitForNewCheckpoints();
         restartWorkers();
         assertRunContinues(run);
+    }
+
+    /**
+     * Sends {@code signal}, KILL or STOP, to the primary of shard 0, and returns its name after a takeover from it. The balancer
+     * may empty that worker just before the signal. Only if the events show that, it rejoins and the new primary gets the signal.
+     */
+    private String causeTakeover(TestRun run, String signal) throws Exception {
+        for (int attempt = 0; attempt < MAX_FAULT_COUNT; attempt++) {
+            int eventCount = cluster.getClient().getEvents(run.id()).size();
+            List<ShardStatus> shards = run.waitForShards(
+                    "a primary of each shard", shard -> !shard.worker().isEmpty());
+            String worker = shards.getFirst().worker();
+            if (signal.equals("KILL")) {
+                cluster.killProcesses(List.of(worker));
+            } else {
+                cluster.sendSignal(signal, List.of(worker));
+            }
+            run.waitForShards("no shard on " + worker, shard -> !shard.worker().equals(worker));
+            run.waitForProgress();
+
+            List<EventStatus> events = cluster.getClient().getEvents(run.id()).stream()
+                    .skip(eventCount)
+                    .filter(event -> event.detail().equals("from " + worker))
+                    .toList();
+            if (events.stream().anyMatch(event -> event.type().equals("takeover"))) {
+                return worker;
+            }
+            Set<Integer> migratedShards =
+                    collectShards(events, event -> event.type().equals("migration"));
+            assertTrue(
+                    shards.stream()
+                            .allMatch(
+                                    shard -> !shard.worker().equals(worker) || migratedShards.contains(shard.shard())),
+                    events::toString);
+            if (signal.equals("KILL")) {
+                cluster.rejoinProcess(worker);
+            } else {
+                cluster.sendSignal("CONT", List.of(worker));
+            }
+        }
+        throw new AssertionError("None of " + MAX_FAULT_COUNT + " signals " + signal + " caused a takeover");
     }
 
     private void deleteSnapshotBlobs(String processName) throws IOException {
