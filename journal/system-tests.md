@@ -108,6 +108,10 @@ With eight flips per test and eight tests on six cores, 2 of 21 tests timed out 
 Two tests of `WorkerFailureTest` required a takeover from the listed primary. Like the dashboard's, they now signal another worker if the events show that
 every shard of the first had migrated. They were found by reading, and had not failed.
 
+`recomputesShardAfterLossOfAllItsMachines` did fail, on overloaded cores: it destroyed a shard's three listed holders, and the run never paused. Three shards were
+migrating in that second, and every shard still had a replica on a survivor. The list omits a member that lags or is being added. Stopping all workers to read their disks
+would make the fault exact, but would itself pause the run. The test now requires a recomputation as well as the pause, and destroys another shard's holders if there was none.
+
 ## The zoom test
 
 It read "tick 53" and later "tick 55" at the same offset from the plot's center. The page had shown the run before the test enlarged the viewport, which removed the

@@ -101,7 +101,7 @@ class ArtifactTest extends SystemTestBase {
         TestRun run =
                 submitRun(createRealisticWorkload().withOverrides(UNREACHABLE_TICK_COUNT, "snapshot_ticks=[100]"));
         run.waitForTick(150);
-        cluster.destroyProcesses(List.of(run.getShards().getFirst().worker()));
+        cluster.destroyProcesses(List.of(run.waitForFirstPrimary()));
         run.waitForProgress();
         cluster.killProcesses(
                 cluster.listProcesses().stream().filter(cluster::isRunning).toList());
@@ -133,7 +133,7 @@ class ArtifactTest extends SystemTestBase {
 
         TestRun fork = observeRun(forkId, parent.workload().withOverrides(closure, UNREACHABLE_TICK_COUNT));
         fork.waitForTick(100);
-        cluster.destroyProcesses(List.of(fork.getShards().getFirst().worker()));
+        cluster.destroyProcesses(List.of(fork.waitForFirstPrimary()));
         assertNotEquals(
                 cluster.getClient().getTicks(parent.id(), 100, 100).getFirst().digest(),
                 cluster.getClient().getTicks(fork.id(), 100, 100).getFirst().digest());

@@ -27,7 +27,7 @@ class CovidExampleTest extends SystemTestBase {
         run.waitForTick(70);
         cluster.killProcesses(List.of(run.getStatus().coordinator()));
         run.waitForProgress();
-        cluster.killProcesses(List.of(run.getShards().getFirst().worker()));
+        cluster.killProcesses(List.of(run.waitForFirstPrimary()));
         run.waitForTick(320);
         Path results = assertRunContinues(run);
         assertEquals(List.of(), run.getEvents("divergence"));

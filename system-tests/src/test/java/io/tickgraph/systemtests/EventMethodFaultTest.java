@@ -29,12 +29,12 @@ class EventMethodFaultTest extends SystemTestBase {
         uniform.waitForTick(40);
         detailed.waitForTick(40);
 
-        String killedWorker = uniform.getShards().getFirst().worker();
+        String killedWorker = uniform.waitForFirstPrimary();
         cluster.killProcesses(List.of(killedWorker));
         waitForProgress(runs);
         cluster.rejoinProcess(killedWorker);
 
-        List<String> pausedWorkers = List.of(detailed.getShards().getFirst().worker());
+        List<String> pausedWorkers = List.of(detailed.waitForFirstPrimary());
         cluster.sendSignal("STOP", pausedWorkers);
         waitForProgress(runs);
         cluster.sendSignal("CONT", pausedWorkers);

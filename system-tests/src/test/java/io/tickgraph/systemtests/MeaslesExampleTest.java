@@ -27,7 +27,7 @@ class MeaslesExampleTest extends SystemTestBase {
         cluster.killProcesses(List.of(run.getStatus().coordinator()));
         run.waitForProgress();
         int faultTick = run.getCommittedTick();
-        cluster.killProcesses(List.of(run.getShards().getFirst().worker()));
+        cluster.killProcesses(List.of(run.waitForFirstPrimary()));
         run.waitForTick(faultTick + 400); // Those born before the fault have a birthday after it.
         Path results = assertRunContinues(run);
 

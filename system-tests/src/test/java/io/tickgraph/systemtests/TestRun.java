@@ -121,6 +121,12 @@ record TestRun(TestCluster cluster, long id, Workload workload, Cli.Invocation c
         }
     }
 
+    /** Returns the listed primary of shard 0. There is none while all of the shard's members miss their timeouts. */
+    String waitForFirstPrimary() throws Exception {
+        return Polling.waitUntil(
+                "a primary of shard 0", () -> getShards().getFirst().worker(), name -> !name.isEmpty());
+    }
+
     void waitForShardOn(String worker) throws Exception {
         Polling.waitUntil(
                 "a shard on " + worker,
