@@ -109,6 +109,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [The start of a run on new processes](warm-up.md)
 - [The time until the first commit](first-commit.md)
 - [A worker's cost outside the executors](worker-overhead.md)
+- [Tokens per user](users.md)
 
 ## Testing
 

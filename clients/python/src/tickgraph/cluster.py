@@ -2,7 +2,9 @@
 
 import os
 import uuid
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, Literal
+from urllib.parse import quote
 
 from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, resolve_url, run_command
@@ -43,6 +45,40 @@ class Cluster:
     def list_audit_entries(self) -> list[dict[str, Any]]:
         """Returns who paused, resumed, reprioritized, cancelled or deleted runs, oldest first."""
         return list(self._session.send_request("GET", "audit-log"))
+
+    def create_token(
+        self,
+        user: str,
+        output_file: PathArgument,
+        *,
+        role: Literal["reader", "user", "admin"] = "user",
+        grants: Sequence[Literal["high-priority", "jars"]] = (),
+        archive_prefixes: Sequence[PathArgument] = (),
+    ) -> str:
+        """Writes a cluster file with a new token for user to output_file, and returns the token's id."""
+        # The characters of one path would each be a prefix, among them "/".
+        if isinstance(archive_prefixes, str | os.PathLike):
+            raise InvalidInputError(f"archive_prefixes must be a list, found {archive_prefixes!r}")
+        return run_command(
+            [
+                "token",
+                "create",
+                f"--output={resolve_path(output_file)}",
+                f"--role={role}",
+                *(f"--grant={grant}" for grant in grants),
+                *(f"--archive-prefix={resolve_url(prefix)}" for prefix in archive_prefixes),
+                *self.command_options,
+                "--",
+                user,
+            ]
+        )
+
+    def list_tokens(self) -> list[dict[str, Any]]:
+        """Describes the caller's tokens or, for an administrator, all. The tokens themselves are not stored."""
+        return list(self._session.send_request("GET", "tokens"))
+
+    def revoke_token(self, token_id: str) -> None:
+        self._session.send_request("DELETE", f"tokens/{quote(token_id, safe='')}", is_fenced=True)
 
     def get_run(self, run_id: int) -> Run:
         run = Run(self._session, int(run_id))

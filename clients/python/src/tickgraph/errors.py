@@ -6,7 +6,7 @@ class TickgraphError(Exception):
 
 
 class InvalidInputError(TickgraphError):
-    """A scenario, file, run id or token was refused."""
+    """A scenario, file, run id or token was refused, or the token does not permit the request."""
 
 
 class ClusterUnavailableError(TickgraphError):

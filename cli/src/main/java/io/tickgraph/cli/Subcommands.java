@@ -17,6 +17,7 @@ import io.tickgraph.cli.run.RestoreCommand;
 import io.tickgraph.cli.run.ResultsCommand;
 import io.tickgraph.cli.run.RunCommand;
 import io.tickgraph.cli.run.StatusCommand;
+import io.tickgraph.cli.run.TokenCommand;
 import io.tickgraph.cli.run.VerifyCommand;
 import io.tickgraph.cli.sweep.SweepCommand;
 import java.util.List;
@@ -56,6 +57,7 @@ final class Subcommands {
                 CoordinatorCommand.class,
                 WorkerCommand.class,
                 DrainCommand.class,
+                TokenCommand.class,
                 AuditLogCommand.class,
                 // Python and shell integration
                 ServeTablesCommand.class,

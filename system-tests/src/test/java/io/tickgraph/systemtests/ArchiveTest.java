@@ -195,13 +195,8 @@ class ArchiveTest extends ArchiveTestBase {
     @Test
     void archivesLocalRunOfModelJar() throws Exception {
         Path archive = createPath("archive");
-        Path example = Cli.REPOSITORY.resolve("examples/custom-model");
-        Path jar = ModelJars.buildJar(
-                example.resolve("src/main/java/org/example/adoption/AdoptionModel.java"), createPath("classes"));
-        Workload workload = new Workload(
-                example.resolve("scenario.toml"),
-                generateGraph(500, 2),
-                List.of("model.jar=" + jar, "model.name=org.example.adoption.AdoptionModel", "ticks=12"));
+        Path jar = buildExampleJar();
+        Workload workload = createJarWorkload(jar);
         Path results = createPath("results");
 
         cli.runCommand("run", workload.listArguments(), "--output", results, "--archive", archive);

@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 
 /** The steps that the tests of archives share. */
 abstract class ArchiveTestBase extends SystemTestBase {
+    private static final Path JAR_EXAMPLE = Cli.REPOSITORY.resolve("examples/custom-model");
+
     /** The epidemic never ends, so every tick has output rows. */
     final Workload createEpidemicWorkload() throws Exception {
         return createWorkload(generateGraph(2000, 4), UNREACHABLE_TICK_COUNT + """
@@ -31,6 +33,18 @@ abstract class ArchiveTestBase extends SystemTestBase {
                 seeds = [{ tick = 0, state = "I", fraction = 0.05 }]
                 outputs = { transitions = true, counts = [{ name = "totals" }] }
                 """);
+    }
+
+    final Path buildExampleJar() throws Exception {
+        return ModelJars.buildJar(
+                JAR_EXAMPLE.resolve("src/main/java/org/example/adoption/AdoptionModel.java"), createPath("classes"));
+    }
+
+    final Workload createJarWorkload(Path jar) throws Exception {
+        return new Workload(
+                JAR_EXAMPLE.resolve("scenario.toml"),
+                generateGraph(500, 2),
+                List.of("model.jar=" + jar, "model.name=org.example.adoption.AdoptionModel", "ticks=12"));
     }
 
     final long submitDetached(Workload workload, Object... options) throws Exception {

@@ -32,6 +32,8 @@ import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
 import io.tickgraph.server.api.SnapshotStatus;
+import io.tickgraph.server.api.TokenRequest;
+import io.tickgraph.server.api.TokenStatus;
 import io.tickgraph.server.api.VerificationStatus;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.storage.BlobRef;
@@ -75,6 +77,7 @@ public final class ClusterClient implements RunSource, AutoCloseable {
     private static final String USER_PARAMETER = "user=" + encodeSegment(LOGIN_NAME);
     private static final String RUNS_PATH = "/api/v1/runs";
     private static final String GRAPHS_PATH = "/api/v1/graphs";
+    private static final String TOKENS_PATH = "/api/v1/tokens";
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_UPLOAD_ATTEMPTS = 4;
@@ -112,6 +115,20 @@ public final class ClusterClient implements RunSource, AutoCloseable {
     /** Starts moving all work off a worker, or lets it take work again. */
     public void setDrained(String workerName, boolean isDrained) throws IOException {
         sendFenced(isDrained ? "POST" : "DELETE", getDrainPath(workerName), BodyPublishers.noBody());
+    }
+
+    /** The request must have a token id, so that its retries leave one token. */
+    public TokenStatus createToken(TokenRequest request) throws IOException {
+        BodyPublisher body = BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(request));
+        return Endpoint.parseJson(sendFenced("POST", TOKENS_PATH, body), TokenStatus.class);
+    }
+
+    public List<TokenStatus> listTokens() throws IOException {
+        return List.of(getJson(TOKENS_PATH, TokenStatus[].class));
+    }
+
+    public void revokeToken(String tokenId) throws IOException {
+        sendFenced("DELETE", TOKENS_PATH + "/" + encodeSegment(tokenId), BodyPublishers.noBody());
     }
 
     public DrainStatus getDrainStatus(String workerName) throws IOException {
