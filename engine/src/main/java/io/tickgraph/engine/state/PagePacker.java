@@ -26,6 +26,11 @@ final class PagePacker {
         }
         int bitWidth = usedBits >>> MAX_PACKED_BITS != 0 ? Long.SIZE : Long.SIZE - Long.numberOfLeadingZeros(usedBits);
         output.put((byte) bitWidth);
+        if (bitWidth == Long.SIZE) {
+            output.asLongBuffer().put(values, 0, count);
+            output.position(output.position() + count * Long.BYTES);
+            return bitWidth;
+        }
         long word = 0;
         int filledBits = 0;
         for (int row = 0; bitWidth > 0 && row < count; row++) {
@@ -41,6 +46,17 @@ final class PagePacker {
             output.putLong(word);
         }
         return bitWidth;
+    }
+
+    /** Like {@link #unpackValue}, for the first {@code count} rows. */
+    static void unpackValues(ByteBuffer input, int pageOffset, int bitWidth, long[] values, int count) {
+        if (bitWidth == Long.SIZE) {
+            input.slice(pageOffset + 1, count * Long.BYTES).order(input.order()).asLongBuffer().get(values, 0, count);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            values[row] = unpackValue(input, pageOffset, bitWidth, row);
+        }
     }
 
     /** Returns a value of the page at {@code pageOffset}. At least 8 bytes of {@code input} must follow the page. */

@@ -63,10 +63,7 @@ final class RowGroup {
             Arrays.fill(values, 0, rowCount, 0);
             return;
         }
-        int pageOffset = pageOffsets[page];
-        for (int row = 0; row < rowCount; row++) {
-            values[row] = PagePacker.unpackValue(buffer, pageOffset, bitWidth, row);
-        }
+        PagePacker.unpackValues(buffer, pageOffsets[page], bitWidth, values, rowCount);
         column.ensureFits(-1L >>> (Long.SIZE - bitWidth));
         column.initializeRange(firstVertex, values, rowCount);
     }
