@@ -49,6 +49,8 @@ class FaultLoad:
         processes: Processes,
         kinds: set[str],
         announce_fault: Callable[[str], object] = lambda _: None,
+        pause_interval_ticks: int = PAUSE_INTERVAL_TICKS,
+        crash_interval_ticks: int = CRASH_INTERVAL_TICKS,
     ) -> None:
         """kinds is a subset of FAULT_KINDS. announce_fault takes the description of a power loss or partition."""
         self._reader = ClusterReader(cluster)
@@ -58,6 +60,8 @@ class FaultLoad:
         self._processes = processes
         self._kinds = kinds
         self._announce_fault = announce_fault
+        self._pause_interval_ticks = pause_interval_ticks
+        self._crash_interval_ticks = crash_interval_ticks
         self._worker_count = 0
         self._announcement_times: dict[str, float] = {}
         self._resume_times: dict[str, float] = {}
@@ -84,11 +88,12 @@ class FaultLoad:
                 repair.join()
 
     def _list_faults(self, committed_tick: int, final_tick: int) -> list[tuple[int, set[str]]]:
+        crash_ticks = set(range(self._crash_interval_ticks, final_tick, self._crash_interval_ticks))
         ticks_by_kind = {
-            "pause": set(range(PAUSE_INTERVAL_TICKS, final_tick, PAUSE_INTERVAL_TICKS)),
-            "power_loss": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
+            "pause": set(range(self._pause_interval_ticks, final_tick, self._pause_interval_ticks)),
+            "power_loss": crash_ticks,
             "partition": {final_tick * 5 // 8},
-            "crash": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
+            "crash": crash_ticks,
             "coordinator": {final_tick * 3 // 8 // PAUSE_INTERVAL_TICKS * PAUSE_INTERVAL_TICKS or final_tick // 2},
             "replicas": {final_tick * 19 // 20},
         }
@@ -118,7 +123,7 @@ class FaultLoad:
             executing_names - paused_names - announced_names,
             key=lambda name: random.Random(f"{self._seed} {tick} {name}").random(),
         )
-        erases_disk = tick % (2 * CRASH_INTERVAL_TICKS) == 0
+        erases_disk = tick % (2 * self._crash_interval_ticks) == 0
         if "pause" in kinds and candidates and 8 * len(paused_names) < self._worker_count:
             self._resume_times[candidates[0]] = tick_time + PAUSE_SECONDS
             self._pause_worker(candidates[0])

@@ -28,7 +28,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from cluster_api import ClusterReader, call_api, read_cluster
-from faults import FAULT_KINDS, STANDARD_FAULT_KINDS, FaultLoad
+from faults import CRASH_INTERVAL_TICKS, FAULT_KINDS, PAUSE_INTERVAL_TICKS, STANDARD_FAULT_KINDS, FaultLoad
 from measure import DEFAULT_LAUNCHER, check_digests, measure_run, write_commits
 from past_ticks import measure_past_ticks
 from processes import MachineProcesses
@@ -50,6 +50,9 @@ def create_variant_parser() -> argparse.ArgumentParser:
     group.add_argument("--scenario", type=Path, default=Path(__file__).resolve().parents[2] / "examples/endemic.toml")
     group.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     group.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=list(STANDARD_FAULT_KINDS))
+    group.add_argument("--pause-interval", type=int, default=PAUSE_INTERVAL_TICKS, metavar="TICKS")
+    group.add_argument("--crash-interval", type=int, default=CRASH_INTERVAL_TICKS, metavar="TICKS")
+    group.add_argument("--worker-options", default="", help="as --worker-options='--memory 5G'")
     group.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
     return parser
 
@@ -102,6 +105,17 @@ def wait_for_deletion(reader: ClusterReader) -> None:
         time.sleep(1)
 
 
+def create_fault_load(
+    arguments: argparse.Namespace, cluster: dict[str, Any], seed: int, processes: MachineProcesses
+) -> FaultLoad:
+    def announce_fault(text: str) -> None:
+        if arguments.role == "client":
+            print(f"Apply: {text}", file=sys.stderr)
+
+    kinds = set(arguments.faults)
+    return FaultLoad(cluster, seed, processes, kinds, announce_fault, arguments.pause_interval, arguments.crash_interval)
+
+
 def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: Path, seed: int) -> None:
     cluster = read_cluster(config / "cluster.json")
     command = [str(arguments.launcher.resolve()), arguments.role, f"--config={config}", f"--machine={arguments.host}"]
@@ -114,6 +128,7 @@ def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: P
                 *command,
                 f"--host={arguments.host}",
                 f"--port={FIRST_WORKER_PORT + index}",
+                *shlex.split(arguments.worker_options),
             ]
             for index in range(arguments.workers_per_machine)
         }
@@ -126,7 +141,7 @@ def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: P
     try:
         wait_until(lambda: any(reader.ask_each_coordinator(f"runs/{RUN_ID}")))
         with (output_directory / "faults.txt").open("a") as file, contextlib.redirect_stdout(file):
-            FaultLoad(cluster, seed, processes, set(arguments.faults)).apply_to_run(RUN_ID)
+            create_fault_load(arguments, cluster, seed, processes).apply_to_run(RUN_ID)
         wait_for_deletion(reader)
     finally:
         processes.kill_processes(erases_disk=True)
@@ -134,9 +149,7 @@ def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: P
 
 def start_announcing_faults(arguments: argparse.Namespace, cluster: dict[str, Any], seed: int) -> None:
     processes = MachineProcesses({}, arguments.data_directory, arguments.output_directory)
-    load = FaultLoad(
-        cluster, seed, processes, set(arguments.faults), lambda text: print(f"Apply: {text}", file=sys.stderr)
-    )
+    load = create_fault_load(arguments, cluster, seed, processes)
     threading.Thread(target=load.apply_to_run, args=(RUN_ID,), daemon=True).start()
 
 
