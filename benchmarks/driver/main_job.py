@@ -113,7 +113,9 @@ def create_fault_load(
             print(f"Apply: {text}", file=sys.stderr)
 
     kinds = set(arguments.faults)
-    return FaultLoad(cluster, seed, processes, kinds, announce_fault, arguments.pause_interval, arguments.crash_interval)
+    return FaultLoad(
+        cluster, seed, processes, kinds, announce_fault, arguments.pause_interval, arguments.crash_interval
+    )
 
 
 def serve_trial(arguments: argparse.Namespace, config: Path, output_directory: Path, seed: int) -> None:

@@ -98,7 +98,9 @@ public final class SignalAuditDigest implements Callable<Integer> {
             roundStarts.push(state);
         }
         var writtenWords = new BitSet[historyWordCount][shards.size()];
-        Arrays.stream(writtenWords).forEach(sets -> Arrays.setAll(sets, shard -> new BitSet(shards.get(shard).getVertexCount())));
+        Arrays.stream(writtenWords)
+                .forEach(sets -> Arrays.setAll(
+                        sets, shard -> new BitSet(shards.get(shard).getVertexCount())));
         long digest = 0;
         for (State start : roundStarts) {
             int endTick = Math.min(lastTick, start.tick() + historyWordCount);
@@ -137,9 +139,13 @@ public final class SignalAuditDigest implements Callable<Integer> {
             int id = (int) shard.getVertexId(vertex);
             if (state.sends()[id]) {
                 for (int index = 0; index < shard.getLocalDegree(vertex); index++) {
-                    addSignal(shard.getVertexId(shard.getLocalTarget(shard.getRowOffset(vertex), index)), state.values()[id]);
+                    addSignal(
+                            shard.getVertexId(shard.getLocalTarget(shard.getRowOffset(vertex), index)),
+                            state.values()[id]);
                 }
-                for (int edge = shard.getOutgoingEdgeStart(vertex); edge < shard.getOutgoingEdgeStart(vertex + 1); edge++) {
+                for (int edge = shard.getOutgoingEdgeStart(vertex);
+                        edge < shard.getOutgoingEdgeStart(vertex + 1);
+                        edge++) {
                     addSignal(shard.getOutgoingTargetId(edge), state.values()[id]);
                 }
             }

@@ -35,10 +35,11 @@ public record SeedSweep(Map<Long, Throwable> failures, Map<String, Long> seedCou
             case "miscalculation" -> seed -> Simulation.runSeedWithStandbys(seed, true);
             case "selection" -> seed -> Simulation.runSeedWithStandbys(seed, Workload.SELECTION_VARIANT);
             case "deferred" -> Simulation::runSeedWithDeferredTicks;
+            case "rotation" -> Simulation::runSeedWithRotation;
             case "wide" -> Simulation::runSeedOnWidePool;
             default ->
                 throw new IllegalArgumentException(
-                        "mode=" + mode + " must be standby, miscalculation, selection, deferred or wide");
+                        "mode=" + mode + " must be standby, miscalculation, selection, deferred, rotation or wide");
         };
     }
 

@@ -119,6 +119,12 @@ final class SimulatedCluster implements AutoCloseable {
         }
     }
 
+    /** Makes the executors' time a small part of a tick, as in a cluster of hundreds of machines. */
+    void slowDownBarrier() {
+        network.nanosPerBatchByte = 1_000_000;
+        workers.forEach(worker -> worker.computeSlowness = 0.02);
+    }
+
     /** Gives a queued run a larger pool than the size of its graph would. */
     void admitOnAllWorkers(long runId) {
         commitLog.applyDirectly(new Command.AdmitRun(

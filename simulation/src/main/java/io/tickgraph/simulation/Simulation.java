@@ -84,6 +84,16 @@ public final class Simulation {
         return runSeed(seed, _ -> Workload.getDefaultModeVariant(Workload.ALL_HEAVY_VARIANT), seed % 4 < 2);
     }
 
+    /** Like {@link #runSeedWithDeferredTicks}, with a barrier so slow that the standbys of heavy shards rotate. */
+    static Result runSeedWithRotation(long seed) {
+        return runSeed(seed, _ -> Workload.getDefaultModeVariant(Workload.ALL_HEAVY_VARIANT), cluster -> {
+            cluster.slowDownBarrier();
+            if (seed % 4 < 2) {
+                cluster.world.queue.schedule(cluster.world.drawNanos(100, 5000), () -> miscalculateTick(cluster));
+            }
+        });
+    }
+
     private static Result runSeed(long seed, IntFunction<Workload> getWorkload, boolean hasMiscalculation) {
         return runSeed(seed, getWorkload, cluster -> {
             if (hasMiscalculation) {

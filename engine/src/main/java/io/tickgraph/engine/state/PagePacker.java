@@ -51,7 +51,10 @@ final class PagePacker {
     /** Like {@link #unpackValue}, for the first {@code count} rows. */
     static void unpackValues(ByteBuffer input, int pageOffset, int bitWidth, long[] values, int count) {
         if (bitWidth == Long.SIZE) {
-            input.slice(pageOffset + 1, count * Long.BYTES).order(input.order()).asLongBuffer().get(values, 0, count);
+            input.slice(pageOffset + 1, count * Long.BYTES)
+                    .order(input.order())
+                    .asLongBuffer()
+                    .get(values, 0, count);
             return;
         }
         for (int row = 0; row < count; row++) {

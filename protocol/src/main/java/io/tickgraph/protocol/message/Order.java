@@ -127,8 +127,14 @@ public sealed interface Order extends Message {
      * @param graphCheckShards the shards whose primary must verify its graph copy after its ticks
      * @param verifiedTicks by shard, the last tick that needs no further execution; empty if no committed tick does
      * @param dueTick the committed tick up to which heavy shards must be verified now, also by a rebuild; or -1
+     * @param rebuildDelayMillis the time until {@code dueTick} advances, unless standbys verify the deferred ticks first
      */
-    record Verification(BitSet localReplayShards, BitSet graphCheckShards, int[] verifiedTicks, int dueTick) {}
+    record Verification(
+            BitSet localReplayShards,
+            BitSet graphCheckShards,
+            int[] verifiedTicks,
+            int dueTick,
+            long rebuildDelayMillis) {}
 
     /** Requests one {@link Report.JobResult} for {@code shards} together, whose executors must be at those ticks. */
     record JobRequest(RunEpoch run, long jobId, Job job, List<Integer> shards, List<Integer> positionTicks)

@@ -12,6 +12,7 @@ import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.Planner;
 import io.tickgraph.protocol.run.placement.ReserveRule;
+import io.tickgraph.protocol.run.placement.RotationRule;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.StandbyMonitor;
 import io.tickgraph.protocol.run.tick.Routing;
@@ -52,7 +53,10 @@ final class PlacementDriver {
     record Request(ClusterView view, Placement previous, Planner.Options options, ReserveRule.Usage usage) {
         /** May run on any thread. */
         Round computeRound() {
-            return new Round(view, ReserveRule.planWithReserves(view, previous, options, usage));
+            Planner.Plan plan = ReserveRule.planWithReserves(view, previous, options, usage);
+            return new Round(
+                    view,
+                    options.isMaintenanceDue() ? RotationRule.rotateStandbys(view, plan, usage.tickNanos()) : plan);
         }
     }
 

@@ -270,7 +270,7 @@ public record RunSpec(
 
     /** Returns the log size at which a shard is due for a checkpoint, however fast its replay is. */
     public long getLogLimitBytes(int shard) {
-        return Math.clamp(4 * stateBytes[shard], 1L << 20, Math.max(64L << 20, stateBytes[shard] / 4));
+        return Math.clamp(4 * stateBytes[shard], 1L << 20, Math.max(64L << 20, stateBytes[shard] / 8));
     }
 
     /** Returns the disk that a replica needs beside its topology: a checkpoint, its log, and a share of the next. */

@@ -6,7 +6,12 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 public sealed interface TransferPriority {
     TransferPriority URGENT = new Urgent();
 
-    /** The whole budget. */
+    TransferPriority BLOCKING = new Blocking();
+
+    /** A transfer that a commit waits for. It gets the whole budget, and all others yield to it. */
+    record Blocking() implements TransferPriority {}
+
+    /** The whole budget, unless a {@link Blocking} transfer is in progress. */
     record Urgent() implements TransferPriority {}
 
     /** A third copy, of which {@code sizeBytes} may take {@code durationNanos}; see journal/repair-throttle.md. */

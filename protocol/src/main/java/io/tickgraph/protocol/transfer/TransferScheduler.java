@@ -25,11 +25,18 @@ public final class TransferScheduler {
     /** A refresh gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
     private static final int REFRESH_EXPONENT = 4;
 
+    /** What each other transfer gets beside a blocking one, so that its peer does not time out. */
+    private static final double YIELDING_FRACTION = 1.0 / 32;
+
+    /** A blocking transfer is in progress for this long after its last chunk was due. */
+    private static final long BLOCKING_RETENTION_NANOS = SECOND_NANOS / 4;
+
     private final long machineBytesPerSecond;
     private final LongSupplier nanoClock;
     private int sharingWorkerCount = 1;
     private long sharingConfirmedNanos;
     private long nextStartNanos;
+    private long blockingEndNanos;
     private long writtenBytes;
 
     public TransferScheduler(long machineBytesPerSecond, LongSupplier nanoClock) {
@@ -37,6 +44,7 @@ public final class TransferScheduler {
         this.nanoClock = nanoClock;
         sharingConfirmedNanos = nanoClock.getAsLong();
         nextStartNanos = sharingConfirmedNanos;
+        blockingEndNanos = sharingConfirmedNanos;
     }
 
     /** A higher {@code workerCount} applies at once, and a lower one after {@code SHARE_RETENTION_NANOS}. */
@@ -58,11 +66,30 @@ public final class TransferScheduler {
 
     /** Runs {@code transfer} on the event loop once a chunk of {@code sizeBytes} is due and fits in the budget. */
     public void scheduleChunk(Environment environment, TransferPriority priority, long sizeBytes, Runnable transfer) {
-        long deferralNanos =
-                (long) ((double) computeDurationNanos(sizeBytes) * (1 / computeBudgetFraction(priority) - 1));
         environment.schedule(
-                Math.min(deferralNanos, MAX_DEFERRAL_NANOS),
-                () -> environment.schedule(reserveBytes(sizeBytes), transfer));
+                deferChunk(priority, sizeBytes), () -> environment.schedule(reserveBytes(sizeBytes), transfer));
+    }
+
+    /** Like {@link #scheduleChunk}, for a task. It returns once the chunk may be transferred. */
+    public void awaitChunk(Environment environment, TransferPriority priority, long sizeBytes) {
+        long deferralNanos = deferChunk(priority, sizeBytes);
+        if (deferralNanos > 0) {
+            environment.pauseTask(deferralNanos);
+        }
+        environment.pauseTask(reserveBytes(sizeBytes));
+    }
+
+    /** Announces a chunk, and returns the nanoseconds after which it may call {@link #reserveBytes}. */
+    synchronized long deferChunk(TransferPriority priority, long sizeBytes) {
+        long nowNanos = nanoClock.getAsLong();
+        long durationNanos = computeDurationNanos(sizeBytes);
+        if (priority instanceof TransferPriority.Blocking) {
+            blockingEndNanos = nowNanos + durationNanos + BLOCKING_RETENTION_NANOS;
+            return 0;
+        }
+        double fraction =
+                Math.min(computeBudgetFraction(priority), blockingEndNanos - nowNanos > 0 ? YIELDING_FRACTION : 1);
+        return Math.min((long) ((double) durationNanos * (1 / fraction - 1)), MAX_DEFERRAL_NANOS);
     }
 
     /** Returns the nanoseconds for which the caller must wait before an urgent transfer of {@code sizeBytes}. */
@@ -88,7 +115,7 @@ public final class TransferScheduler {
 
     private double computeBudgetFraction(TransferPriority priority) {
         return switch (priority) {
-            case TransferPriority.Urgent _ -> 1;
+            case TransferPriority.Blocking _, TransferPriority.Urgent _ -> 1;
             case TransferPriority.Repair(long sizeBytes, long durationNanos) -> {
                 double fraction = (computeDurationNanos(sizeBytes) + 1.0) / (durationNanos + 1.0);
                 yield fraction < MAX_REPAIR_FRACTION ? fraction : 1;

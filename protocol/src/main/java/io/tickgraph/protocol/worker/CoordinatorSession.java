@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.worker;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
@@ -121,6 +123,11 @@ final class CoordinatorSession implements CoordinatorView {
     @Override
     public int getDueTick() {
         return lastPoll == null ? -1 : lastPoll.verification().dueTick();
+    }
+
+    @Override
+    public long getRebuildDelayNanos() {
+        return lastPoll == null ? Long.MAX_VALUE : lastPoll.verification().rebuildDelayMillis() * MILLISECOND_NANOS;
     }
 
     @Override

@@ -175,7 +175,7 @@ final class RunInputs {
                     topology,
                     () -> coordinator.canDeferRepair(shard)
                             ? TransferPriority.Repair.createForFile(topology.sizeBytes())
-                            : TransferPriority.URGENT);
+                            : isThirdReplica(shard) ? TransferPriority.URGENT : TransferPriority.BLOCKING);
         } else if (isThirdReplica(shard)) {
             blobs.paceFetch(
                     topology,

@@ -129,10 +129,28 @@ final class WorkerRun implements ReplicaStore.Listener {
                 logSender::sendPendingRecords);
         graphVerifier = new GraphVerifier(scope);
         reserves = new ReserveQueue(settings.coreCount());
+        localReplays = new LocalReplays(
+                scope,
+                run.spec(),
+                session,
+                store,
+                services.memory(),
+                replayLoader::tryHoldReplayHeap,
+                processes,
+                this::getRunner,
+                shard -> createRunner(replayLoader, shard));
         checkpointServer = new CheckpointServer(scope, run, store, transfers);
-        checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
+        checkpointDownloader = new CheckpointDownloader(
+                scope, run, session, store, transfers, this::getExecutorTick, loader::fitsBesidePrimaries);
         checkpointWriter = new CheckpointWriter(
-                scope, run, session, store, transfers, this::getRunner, checkpointServer::isBeingDownloaded);
+                scope,
+                run,
+                session,
+                store,
+                transfers,
+                this::getRunner,
+                checkpointServer::isBeingDownloaded,
+                localReplays::defersReplay);
         var snapshots = new SnapshotWriter(
                 scope,
                 run,
@@ -145,16 +163,6 @@ final class WorkerRun implements ReplicaStore.Listener {
                 this::getRunner);
         jobs = new JobRunner(
                 scope, run, session, services.blobs(), store.getDirectory(), snapshots, heap, this::getRunner);
-        localReplays = new LocalReplays(
-                scope,
-                run.spec(),
-                session,
-                store,
-                services.memory(),
-                replayLoader::tryHoldReplayHeap,
-                processes,
-                this::getRunner,
-                shard -> createRunner(replayLoader, shard));
         var blockedTasks = new BlockedTaskMonitor(scope, this::listPrimaries, this::listAwaitedReplays);
         scope.scheduleRepeatedly(blockedTasks.getCheckIntervalNanos(), blockedTasks::checkPrimaries);
     }

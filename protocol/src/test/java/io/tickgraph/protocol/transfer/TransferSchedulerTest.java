@@ -39,6 +39,20 @@ class TransferSchedulerTest {
     }
 
     @Test
+    void defersOtherTransfersOnlyWhileBlockingOneIsInProgress() {
+        long durationNanos = transfers.computeDurationNanos(WRITE_BYTES);
+        assertEquals(0, transfers.deferChunk(TransferPriority.URGENT, WRITE_BYTES));
+
+        assertEquals(0, transfers.deferChunk(TransferPriority.BLOCKING, WRITE_BYTES));
+        assertEquals(31 * durationNanos, transfers.deferChunk(TransferPriority.URGENT, WRITE_BYTES));
+        assertEquals(31 * durationNanos, transfers.deferChunk(new TransferPriority.Refresh(2), WRITE_BYTES));
+        assertEquals(0, transfers.deferChunk(TransferPriority.BLOCKING, WRITE_BYTES));
+
+        nowNanos = SECOND_NANOS;
+        assertEquals(0, transfers.deferChunk(TransferPriority.URGENT, WRITE_BYTES));
+    }
+
+    @Test
     void retainsShareOfPausedWorker() {
         transfers.setSharingWorkerCount(2);
         long sharedNanos = transfers.computeDurationNanos(WRITE_BYTES);

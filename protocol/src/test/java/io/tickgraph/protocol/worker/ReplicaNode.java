@@ -79,7 +79,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         sender = new LogSender(environment, run, session, store, transfers);
         follower = new LogFollower(environment, run, session, store, new PeerMonitor(environment));
         server = new CheckpointServer(environment, run, store, transfers);
-        downloader = new CheckpointDownloader(environment, run, session, store, transfers, _ -> -1);
+        downloader = new CheckpointDownloader(environment, run, session, store, transfers, _ -> -1, _ -> false);
     }
 
     /** Returns the position of {@code tick} in the history that {@link #appendTicks} writes. */
@@ -117,7 +117,13 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
 
     void commitTick(int tick) {
         session.acceptPoll(new Order.Poll(
-                EPOCH, 1, tick, tick, -1, new Order.Verification(new BitSet(), new BitSet(), new int[0], -1), false));
+                EPOCH,
+                1,
+                tick,
+                tick,
+                -1,
+                new Order.Verification(new BitSet(), new BitSet(), new int[0], -1, 0),
+                false));
     }
 
     /** Starts installing a checkpoint of three chunks. */

@@ -135,6 +135,7 @@ final class Balancer {
         // In a concentrated run, the followers of the target's group need the shard too.
         int copyCount = occupancy.getGroups().isConcentrated() ? Submission.FULL_REPLICA_COUNT : 1;
         double costNanos = costFactor * policy.moveCostNanos() * (isMember ? 1 : 2)
+                + new SpareRule(view, occupancy).estimateDisplacementNanos(target, shard)
                 + (isMember && view.holdsTopology(target, shard)
                         ? 0
                         : copyCount * score.estimateTransferNanos(target, shard))

@@ -43,7 +43,11 @@ public final class Planner {
             Map<Stall.Resource, List<Integer>> shortages,
             boolean isOperational,
             boolean isUnderReplicated,
-            BitSet migratedShards) {}
+            BitSet migratedShards) {
+        Plan withPlacement(Placement changed) {
+            return new Plan(changed, shortages, isOperational, isUnderReplicated, migratedShards);
+        }
+    }
 
     /** Returns the placement with which an epoch starts: what the workers hold, and the primaries that are still running. */
     public static Placement adoptReplicas(ClusterView view, IntFunction<String> previousPrimaryOfShard) {
@@ -147,6 +151,7 @@ public final class Planner {
         boolean isOperational = hasAllPrimaries && shortages.isEmpty();
         if (isOperational && options.isMaintenanceDue()) {
             evacuateAvoidedWorkers(view, occupancy);
+            new SpareRule(view, occupancy).addSpares();
             options.migrationPolicy()
                     .filter(_ -> !successions.isHandoverDeferred())
                     .ifPresent(policy -> planMigrations(view, occupancy, policy, options.isExhaustive()));

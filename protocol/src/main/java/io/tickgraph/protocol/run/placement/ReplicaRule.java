@@ -22,6 +22,7 @@ final class ReplicaRule {
     private final ClusterView view;
     private final Occupancy occupancy;
     private final WorkerScore score;
+    private final SpareRule spares;
 
     /** Whether a worker that was absent when this epoch began, and whose replicas are thus unknown, is expected back. */
     private final boolean expectsUnknownHolder;
@@ -38,6 +39,7 @@ final class ReplicaRule {
         this.view = view;
         this.occupancy = occupancy;
         score = new WorkerScore(view, occupancy);
+        spares = new SpareRule(view, occupancy);
         expectsUnknownHolder = view.getWorkers().stream()
                 .anyMatch(worker -> worker.isInPool()
                         && worker.health().liveness() == WorkerHealth.Liveness.UNKNOWN
@@ -133,6 +135,7 @@ final class ReplicaRule {
                 .filter(member -> isRemovable(assignment, member) && hasFullCount(assignment.withoutMember(member)))
                 .filter(member -> lacksRack(assignment) || !lacksRack(assignment.withoutMember(member)))
                 .filter(member -> !replacesMisplacedMember(assignment, member))
+                .filter(member -> spares.lacksSpare(assignment) || !spares.lacksSpare(assignment.withoutMember(member)))
                 .min(Comparator.<ShardMember, Boolean>comparing(
                                 member -> view.getHealth(member).isHealthy())
                         .thenComparingInt(member -> -listRacks(

@@ -74,12 +74,7 @@ public final class ReserveRule {
         }
         var rule = new ReserveRule(view, previous, plan.placement(), usage);
         view.getWorkers().forEach(rule::addReserves);
-        return new Planner.Plan(
-                rule.occupancy.toPlacement(),
-                plan.shortages(),
-                plan.isOperational(),
-                plan.isUnderReplicated(),
-                plan.migratedShards());
+        return plan.withPlacement(rule.occupancy.toPlacement());
     }
 
     private void addReserves(WorkerState worker) {

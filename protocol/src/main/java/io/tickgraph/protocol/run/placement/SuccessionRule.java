@@ -15,9 +15,16 @@ final class SuccessionRule {
     private final Occupancy occupancy;
     private final boolean isHandoverDeferred;
 
+    /** Whether a shard has neither a primary nor a successor, for lack of memory or of a replica. */
+    private final boolean hasUnplacedShard;
+
     SuccessionRule(ClusterView view, Occupancy occupancy, int[] examinedShards) {
         this.view = view;
         this.occupancy = occupancy;
+        hasUnplacedShard = Arrays.stream(examinedShards)
+                .mapToObj(occupancy::getAssignment)
+                .anyMatch(assignment -> assignment.findPrimary().isEmpty()
+                        && findSuccessor(view, assignment).isEmpty());
         isHandoverDeferred = view.hasRebuildingPrimary(occupancy.toPlacement())
                 || view.getWorkers().stream().anyMatch(worker -> worker.health().isSuspect())
                 || Arrays.stream(examinedShards)
@@ -48,7 +55,8 @@ final class SuccessionRule {
         int shard = assignment.shard();
         WorkerState worker = view.getWorker(successor);
         if (worker.health().isAvoided()
-                || hasLostExecutor(successor, shard)
+                || hasLostExecutor(successor, primary, shard)
+                || yieldsMemory(primary, shard)
                 || worker.getReplica(shard).lacksMemory()
                 || !occupancy.hasMemoryForPrimary(worker, shard)
                 || getWaitedNanos(successor) > computeTimeoutNanos(worker, primary, shard)) {
@@ -74,10 +82,17 @@ final class SuccessionRule {
                 + MAX_REPLAY_SLOWNESS * replayedTickCount * view.load().shardNanos()[shard];
     }
 
-    /** A former primary that has restarted would only repeat the replay of a light shard, beside its own replays. */
-    private boolean hasLostExecutor(ShardMember successor, int shard) {
+    /** The migration of a heavy shard may take minutes, for which a shard without a primary must not wait. */
+    private boolean yieldsMemory(WorkerState primary, int shard) {
+        return hasUnplacedShard
+                && view.getSize(shard).isHeavy()
+                && primary.health().isHealthy();
+    }
+
+    /** A former primary that has restarted would only repeat the replay, unless it may overtake that of a heavy shard. */
+    private boolean hasLostExecutor(ShardMember successor, WorkerState primary, int shard) {
         return successor.role() == ReplicaRole.FORMER_PRIMARY
-                && !view.getSize(shard).isHeavy()
+                && !(view.getSize(shard).isHeavy() && view.isRebuilding(primary, shard))
                 && !view.getWorker(successor).getReplica(shard).hasExecutor();
     }
 

@@ -19,9 +19,13 @@ final class ShardVerification {
     /** The same for the two programs of one worker. */
     int localTick = CommitRule.NO_TICK;
 
-    StandbyWait wait = new StandbyWait();
+    StandbyWait wait;
 
     private long nanosWithoutProgress;
+
+    ShardVerification(boolean isHeavy) {
+        wait = new StandbyWait(isHeavy);
+    }
 
     boolean needsLocalReplay() {
         return !hasStandby || isStandbyStalled;

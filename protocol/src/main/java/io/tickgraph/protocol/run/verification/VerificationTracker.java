@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.verification;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.scenario.VerificationPolicy;
@@ -29,6 +30,9 @@ import java.util.Optional;
 public final class VerificationTracker {
     private static final long MIN_TIMEOUT_NANOS = 10 * SECOND_NANOS;
 
+    /** Replaces {@link #MIN_TIMEOUT_NANOS} while a heavy shard has no second executor at its committed position. */
+    private static final long MIN_LAGGING_TIMEOUT_NANOS = 400 * MILLISECOND_NANOS;
+
     /** A second executor starts a tick when its primary has finished it, and shares its cores with other executors. */
     private static final int TICK_TIME_FACTOR = 4;
 
@@ -41,7 +45,7 @@ public final class VerificationTracker {
     /** The interval between the rebuilds of heavy shards, which keeps their restoring near a tenth of the execution time. */
     private static final long REBUILD_INTERVAL_NANOS_PER_STATE_BYTE = 100;
 
-    /** A rebuild replays the ticks of up to two intervals, and a cancelled run waits for it for this many. */
+    /** A rebuild replays the ticks of under two intervals, and a cancelled run waits for it for this many. */
     private static final int RETIREMENT_INTERVAL_COUNT = 3;
 
     private static final int[] NO_TICKS = {};
@@ -71,6 +75,7 @@ public final class VerificationTracker {
     private int dueTick = -1;
 
     private long nanosSinceRebuild;
+    private int lastSettledTick = -1;
     private long nanosSinceEnd;
 
     /** The workers' last reports. */
@@ -95,7 +100,7 @@ public final class VerificationTracker {
         spec = proposer.getRun().getSpec();
         policy = spec.getPolicy();
         shards = new ShardVerification[spec.getShardCount()];
-        Arrays.setAll(shards, _ -> new ShardVerification());
+        Arrays.setAll(shards, shard -> new ShardVerification(spec.isHeavy(shard)));
         long maxStateBytes = Arrays.stream(spec.stateBytes()).max().orElse(0);
         rebuildIntervalNanos = Math.max(MIN_TIMEOUT_NANOS, maxStateBytes * REBUILD_INTERVAL_NANOS_PER_STATE_BYTE);
         lastUpdateNanos = environment.getNanos();
@@ -163,7 +168,8 @@ public final class VerificationTracker {
                 localReplayShards,
                 graphChecks.selectShards(localReplayShards, hasDeferredTicks()),
                 verifiedTicks,
-                dueTick);
+                dueTick,
+                Math.max(0, rebuildIntervalNanos - nanosSinceRebuild) / MILLISECOND_NANOS);
     }
 
     /** Reads the workers' reports. Called before the methods below, when no update is in flight. */
@@ -191,16 +197,29 @@ public final class VerificationTracker {
             boolean isInCommit =
                     window.getFrontierAt(durableTick).getPosition(shard).tick() > committedTick;
             if (isInCommit && !reports.defersReplay(shard)) {
-                long waitNanos = state.wait.isWaiting() ? elapsedNanos : blockedNanos + elapsedNanos;
-                int limitTick = state.wait.findLimitTick(committedTick, state.getSecondTick(), waitNanos, timeoutNanos);
+                int limitTick = findLimitTick(shard, committedTick);
                 lastTick = window.getLastCoveredTick(shard, Math.max(limitTick, state.verifiedTick), lastTick);
             } else if (state.getSecondTick() >= committedTick) {
-                state.wait = new StandbyWait();
+                state.wait = new StandbyWait(spec.isHeavy(shard));
             }
         }
         boolean isBlocked = lastTick == window.getCommitted().tick() && durableTick > lastTick;
         blockedNanos = isBlocked ? blockedNanos + elapsedNanos : 0;
         return lastTick;
+    }
+
+    /** Restoring and replaying a heavy shard outlasts any timeout, so a commit waits only briefly for that, and only once. */
+    private int findLimitTick(int shard, int committedTick) {
+        ShardVerification state = shards[shard];
+        boolean isLagging = spec.isHeavy(shard) && Math.max(-1, state.getSecondTick()) < committedTick;
+        long shardTimeoutNanos =
+                isLagging ? timeoutNanos - MIN_TIMEOUT_NANOS + MIN_LAGGING_TIMEOUT_NANOS : timeoutNanos;
+        long inheritedNanos = isLagging && hasDeferredTicks() ? shardTimeoutNanos : blockedNanos;
+        return state.wait.findLimitTick(
+                committedTick,
+                state.getSecondTick(),
+                state.wait.isWaiting() ? elapsedNanos : inheritedNanos + elapsedNanos,
+                shardTimeoutNanos);
     }
 
     /** Returns how many of the first ticks of a commit up to {@code lastTick} two machines have executed. */
@@ -275,11 +294,13 @@ public final class VerificationTracker {
         }
     }
 
-    /** All heavy shards are rebuilt together, so that the barrier waits once. */
+    /** All heavy shards are rebuilt together, so that the barrier waits once, and only if standbys have verified no further tick. */
     private void scheduleRebuilds() {
         RunRecord run = proposer.getRun();
-        boolean isRebuilding = run.progress().getSettledTick() < dueTick;
-        nanosSinceRebuild = hasDeferredTicks() && !isRebuilding ? nanosSinceRebuild + elapsedNanos : 0;
+        int settledTick = run.progress().getSettledTick();
+        boolean isStalled = hasDeferredTicks() && settledTick >= dueTick && settledTick == lastSettledTick;
+        lastSettledTick = settledTick;
+        nanosSinceRebuild = isStalled ? nanosSinceRebuild + elapsedNanos : 0;
         nanosSinceEnd += run.lifecycle().phase().isTerminal() ? elapsedNanos : 0;
         boolean isAtRest = !run.lifecycle().acceptsCommits() || run.getCommittedTick() == spec.finalTick();
         if (isAtRest || nanosSinceRebuild > rebuildIntervalNanos) {

@@ -17,6 +17,9 @@ public interface CoordinatorView {
     /** Returns the tick up to which heavy shards must be verified now, or -1. */
     int getDueTick();
 
+    /** Returns the time until {@link #getDueTick} advances, unless standbys verify the deferred ticks first. */
+    long getRebuildDelayNanos();
+
     /** Returns the tick up to which output rows may be dropped. */
     int getSealedTick();
 

@@ -136,6 +136,13 @@ public final class LocalPlacement {
         return roles[shard] == Role.STANDBY || roles[shard] == Role.RESERVE;
     }
 
+    /** Returns whether any member beside the primary has an executor of {@code shard}, not counting audits. */
+    public boolean hasExecutingFollower(int shard) {
+        return shards.get(shard).members().stream()
+                .map(Order.Member::role)
+                .anyMatch(role -> role.hasExecutor() && role != Role.PRIMARY && role != Role.AUDITOR);
+    }
+
     public boolean isSource(int shard) {
         return shards.get(shard).sourceIndex() == ownIndex;
     }

@@ -75,6 +75,7 @@ final class CaptureThrottle {
                     return fits;
                 },
                 fits -> {
+                    loaded.setAwaitingCapture(!fits);
                     if (fits) {
                         admittedTick = loaded.getPosition().tick();
                     } else {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ public final class CheckpointOutput extends FilterOutputStream {
     private final TaskScope scope;
     private final TransferScheduler transfers;
     private volatile boolean isCancelled;
+    private volatile TransferPriority priority = TransferPriority.URGENT;
 
     public CheckpointOutput(TaskScope scope, TransferScheduler transfers, OutputStream target) {
         super(target);
@@ -23,6 +25,11 @@ public final class CheckpointOutput extends FilterOutputStream {
         isCancelled = true;
     }
 
+    /** Sets whether ticks wait for this write. Called on the event loop. */
+    void setBlocking(boolean isBlocking) {
+        priority = isBlocking ? TransferPriority.BLOCKING : TransferPriority.URGENT;
+    }
+
     boolean isCancelled() {
         return isCancelled;
     }
@@ -32,7 +39,7 @@ public final class CheckpointOutput extends FilterOutputStream {
         if (scope.isClosed() || isCancelled) {
             throw new IOException("The run or the executor was closed while a checkpoint was being written");
         }
-        scope.pauseTask(transfers.reserveBytes(length));
+        transfers.awaitChunk(scope, priority, length);
         out.write(source, offset, length);
         transfers.recordWrite(length);
     }

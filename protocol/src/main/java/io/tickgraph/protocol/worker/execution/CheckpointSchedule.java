@@ -1,6 +1,10 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import java.util.HashMap;
@@ -9,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Decides when a shard is due for a checkpoint: by its replay time, the size of its log, or the age of its changes. A takeover
@@ -33,16 +38,35 @@ final class CheckpointSchedule {
     /** Bounds how long a shard that has gone to sleep keeps segments alive, and how long its graph copy stays unchecked. */
     private static final int MAX_AGE_PER_REPLAY_TIME = 20;
 
+    /** The checkpoints that a rebuild verifies start this multiple of their duration before it. */
+    private static final double REBUILD_LEAD_FACTOR = 1.5;
+
+    /** Longer than an interval between two rebuilds with its replay, so that only standbys can have verified the shard meanwhile. */
+    private static final long MAX_DEFERRED_AGE_NANOS_PER_STATE_BYTE = 400;
+
     private static final double MAX_STAGGER_FRACTION = 0.9;
     private static final double GOLDEN_RATIO = 1.618033988749895;
 
     private final Environment environment;
     private final RunDescription run;
+    private final CoordinatorView coordinator;
     private final ReplicaStore store;
+    private final TransferScheduler transfers;
+    private final IntPredicate awaitsRebuild;
     private final Map<Integer, Long> dirtySinceNanos = new HashMap<>();
     private final Set<Integer> roundShards = new HashSet<>();
 
-    CheckpointSchedule(Environment environment, RunDescription run, ReplicaStore store) {
+    /** {@code awaitsRebuild} tests whether a shard is a heavy primary that has no second executor. */
+    CheckpointSchedule(
+            Environment environment,
+            RunDescription run,
+            CoordinatorView coordinator,
+            ReplicaStore store,
+            TransferScheduler transfers,
+            IntPredicate awaitsRebuild) {
+        this.coordinator = coordinator;
+        this.transfers = transfers;
+        this.awaitsRebuild = awaitsRebuild;
         this.environment = environment;
         this.run = run;
         this.store = store;
@@ -53,10 +77,16 @@ final class CheckpointSchedule {
         var urgencies = new TreeMap<Integer, Double>();
         var joiningShards = new HashSet<Integer>();
         boolean startsRound = false;
+        boolean isRebuildNear = isRebuildNear(candidates.keySet());
         for (Map.Entry<Integer, LoadedShard> candidate : candidates.entrySet()) {
             int shard = candidate.getKey();
             double timeFraction = computeTimeFraction(shard, candidate.getValue());
             double urgency = Math.max(timeFraction, store.computeLogFraction(shard)) / computeIntervalFraction(shard);
+            if (awaitsRebuild.test(shard)) {
+                urgency = isRebuildNear ? Math.max(1, urgency) : exceedsDeferredAge(shard) ? urgency : 0;
+            } else if (endsTimeSlice(shard, candidate.getValue())) {
+                urgency = Math.max(1, urgency);
+            }
             if (urgency >= 1 || roundShards.contains(shard)) {
                 urgencies.put(shard, urgency);
             }
@@ -75,9 +105,43 @@ final class CheckpointSchedule {
                 .toList();
     }
 
+    /** Returns whether a rebuild or another shard's time slice as a standby waits for the checkpoint of {@code shard}. */
+    boolean isAwaited(int shard, LoadedShard loaded) {
+        return awaitsRebuild.test(shard) || endsTimeSlice(shard, loaded);
+    }
+
     void recordCapture(int shard) {
         dirtySinceNanos.remove(shard);
         roundShards.remove(shard);
+    }
+
+    /** A checkpoint is installed only after the next rebuild, so the later it is taken, the less every later replay has to do. */
+    private boolean isRebuildNear(Set<Integer> candidateShards) {
+        long stateBytes = candidateShards.stream()
+                .filter(awaitsRebuild::test)
+                .mapToLong(shard -> run.spec().stateBytes()[shard])
+                .sum();
+        return (double) coordinator.getRebuildDelayNanos()
+                <= REBUILD_LEAD_FACTOR * (double) transfers.computeDurationNanos(stateBytes);
+    }
+
+    private boolean exceedsDeferredAge(int shard) {
+        long nowNanos = environment.getNanos();
+        return nowNanos - dirtySinceNanos.getOrDefault(shard, nowNanos)
+                > MAX_DEFERRED_AGE_NANOS_PER_STATE_BYTE * run.spec().stateBytes()[shard];
+    }
+
+    /** A heavy standby whose memory other shards wait for keeps its replay as a checkpoint, after which it may yield. */
+    private boolean endsTimeSlice(int shard, LoadedShard loaded) {
+        LocalPlacement placement = coordinator.getPlacement();
+        return run.spec().isHeavy(shard)
+                && placement.hasRole(shard, Role.STANDBY)
+                && store.getReplica(shard).getCheckpoint().tick()
+                        <= loaded.getStatus().loadedTick()
+                && placement.memberShards.stream()
+                        .anyMatch(other -> run.spec().isHeavy(other)
+                                && placement.hasRole(other, Role.STORAGE)
+                                && !placement.hasExecutingFollower(other));
     }
 
     private double computeTimeFraction(int shard, LoadedShard loaded) {

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -65,7 +66,8 @@ public final class CheckpointWriter {
             ReplicaStore store,
             TransferScheduler transfers,
             IntFunction<ShardRunner> runners,
-            IntPredicate isBeingDownloaded) {
+            IntPredicate isBeingDownloaded,
+            IntPredicate awaitsRebuild) {
         this.scope = scope;
         this.run = run;
         this.coordinator = coordinator;
@@ -74,7 +76,7 @@ public final class CheckpointWriter {
         this.runners = runners;
         this.isBeingDownloaded = isBeingDownloaded;
         directory = store.getDirectory();
-        schedule = new CheckpointSchedule(scope, run, store);
+        schedule = new CheckpointSchedule(scope, run, coordinator, store, transfers, awaitsRebuild);
         nextWriteNanos = scope.getNanos();
     }
 
@@ -93,7 +95,11 @@ public final class CheckpointWriter {
                 installIfCommitted(shard, written);
             } else if (pending instanceof Writing(CheckpointOutput output)) {
                 canWrite = false;
-                if (runners.apply(shard).findLoaded() == null) {
+                LoadedShard loaded = runners.apply(shard).findLoaded();
+                if (loaded != null) {
+                    output.setBlocking(loaded.isAwaitingCapture()
+                            && coordinator.getPlacement().hasRole(shard, Role.PRIMARY));
+                } else {
                     // The capture would hold the memory of the discarded executor for as long as the paced write takes.
                     output.cancelWrite();
                 }
@@ -139,6 +145,7 @@ public final class CheckpointWriter {
                 && runner.canCapture()
                 && !isRebuildingHeavyShard(shard, loaded)
                 && hasRoomForDeferredFile(shard)
+                && !awaitsDownload(shard, loaded)
                 && !coordinator.getPlacement().hasRole(shard, Role.AUDITOR)
                 && !pendingByShard.containsKey(shard)
                 && replica.hasStableCheckpoint(replica.getCheckpoint())
@@ -155,6 +162,11 @@ public final class CheckpointWriter {
                         > FREE_BYTES_PER_DEFERRED_BYTE * run.spec().stateBytes()[shard];
     }
 
+    /** The file of a heavy shard would wait on the disk, and age, for the minutes in which its predecessor is downloaded. */
+    private boolean awaitsDownload(int shard, LoadedShard loaded) {
+        return run.spec().isHeavy(shard) && isBeingDownloaded.test(shard) && !schedule.isAwaited(shard, loaded);
+    }
+
     /** A replay changes state far faster than a paced write drains the capture's undo logs; see journal/heavy-recovery.md. */
     private boolean isRebuildingHeavyShard(int shard, LoadedShard loaded) {
         int lastLogTick = store.getReplica(shard).getLastPosition().tick();
@@ -162,12 +174,16 @@ public final class CheckpointWriter {
                 && loaded.getPosition().tick() < Math.min(lastLogTick, coordinator.getCommittedTick());
     }
 
-    /** A checkpoint yields the CPU to ticks, unless that has let the log outgrow its limit. */
+    /** A checkpoint yields the CPU to ticks, unless it is awaited or the log has outgrown its limit. */
     private void startCheckpoint(int shard) {
         TemporaryFile file = directory.createTemporaryFile();
         var output = new CheckpointOutput(scope, transfers, file);
-        Environment.Lane lane =
-                store.computeLogFraction(shard) > 2 ? Environment.Lane.DISK : Environment.Lane.BACKGROUND;
+        Environment.Lane lane = store.computeLogFraction(shard) > 2
+                        || schedule.isAwaited(
+                                shard,
+                                Objects.requireNonNull(runners.apply(shard).findLoaded()))
+                ? Environment.Lane.DISK
+                : Environment.Lane.BACKGROUND;
         int resetCount = store.getReplica(shard).getResetCount();
         pendingByShard.put(shard, new Writing(output));
         schedule.recordCapture(shard);

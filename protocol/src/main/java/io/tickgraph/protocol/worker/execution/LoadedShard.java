@@ -54,6 +54,7 @@ public final class LoadedShard implements AutoCloseable {
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
     private long rowGrowthBytes;
+    private boolean isAwaitingCapture;
 
     /** The argument of the last {@link #flipStateBit}, or null. */
     private volatile @Nullable Long flippedBitIndex;
@@ -177,6 +178,15 @@ public final class LoadedShard implements AutoCloseable {
         return busyNanosSinceCheckpoint;
     }
 
+    /** Returns whether the next tick waits for the write of the open capture, whose old values would take too much memory. */
+    boolean isAwaitingCapture() {
+        return isAwaitingCapture;
+    }
+
+    void setAwaitingCapture(boolean value) {
+        isAwaitingCapture = value;
+    }
+
     boolean needsPreparation() {
         return earlyNanos < 0 && position.tick() >= 0;
     }
@@ -251,6 +261,7 @@ public final class LoadedShard implements AutoCloseable {
                 retainedTicks.getEntries().getLast().outbox(),
                 getUnsealedRows());
         capturedResults = results;
+        isAwaitingCapture = false;
         return () -> {
             StateCapture opened = executor.captureState(isSnapshot);
             capture = opened;

@@ -15,6 +15,7 @@ import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.ResidentBlobs;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -77,6 +78,15 @@ public final class ShardLoader {
     public void updateHeapClaim() {
         heap.updatePinnedClaim(
                 processes.countExecutors() * processes.estimateExecutorSize().totalBytes());
+    }
+
+    /** Returns whether this worker has the memory to take over {@code shard}, if the run's optional executors yield. */
+    public boolean fitsBesidePrimaries(int shard) {
+        long[] memoryBytes = run.spec().memoryBytes();
+        long primaryBytes = Arrays.stream(processes.getPrimaryShards())
+                .mapToLong(primary -> memoryBytes[primary])
+                .sum();
+        return primaryBytes + memoryBytes[shard] <= memory.getFreeBytes(use) + memory.getExecutorBytes(run.getId());
     }
 
     /** Requires {@link #hasInputs}. */

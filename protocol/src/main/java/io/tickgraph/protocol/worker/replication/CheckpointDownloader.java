@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker.replication;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
@@ -40,6 +42,7 @@ public final class CheckpointDownloader {
     private final ReplicaStore store;
     private final TransferScheduler transfers;
     private final IntUnaryOperator executorTicks;
+    private final IntPredicate canTakeOver;
     private final Map<Integer, Download> downloads = new LinkedHashMap<>();
 
     /** Those that have left the queue, of which there are few. It may include ended ones. */
@@ -54,6 +57,14 @@ public final class CheckpointDownloader {
         REQUESTING,
         STORING,
         ENDED
+    }
+
+    /** A download waits only for others of its kind. */
+    private enum Kind {
+        HEAVY_REFRESH,
+        /** The copy of a heavy shard to its next primary. */
+        HEAVY_SUCCESSION,
+        OTHER
     }
 
     private static final class Download {
@@ -72,14 +83,16 @@ public final class CheckpointDownloader {
         }
     }
 
-    /** {@code executorTicks} yields the tick of a shard's executor, or -1 without one. */
+    /** {@code executorTicks} yields the tick of a shard's executor, or -1 without one. {@code canTakeOver} tests for the memory of a further primary. */
     public CheckpointDownloader(
             Environment environment,
             RunDescription run,
             CoordinatorView coordinator,
             ReplicaStore store,
             TransferScheduler transfers,
-            IntUnaryOperator executorTicks) {
+            IntUnaryOperator executorTicks,
+            IntPredicate canTakeOver) {
+        this.canTakeOver = canTakeOver;
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
@@ -180,23 +193,35 @@ public final class CheckpointDownloader {
                         && download.offer.position().tick() < offer.position().tick());
     }
 
-    /** Refreshes of heavy shards run one at a time, and never delay the others. */
+    private Kind getKind(Download download) {
+        if (isHeavyRefresh(download)) {
+            return Kind.HEAVY_REFRESH;
+        }
+        return run.spec().isHeavy(download.shard) && coordinator.getPlacement().hasRole(download.shard, Role.SUCCESSOR)
+                ? Kind.HEAVY_SUCCESSION
+                : Kind.OTHER;
+    }
+
+    /** Refreshes of heavy shards run one at a time. */
     private boolean canStart(Download download) {
-        boolean isHeavyRefresh = isHeavyRefresh(download);
+        Kind kind = getKind(download);
         startedDownloads.removeIf(other -> other.state == State.ENDED);
         int count = 0;
         long sizeBytes = 0;
         for (Download other : startedDownloads) {
-            if (isHeavyRefresh(other) == isHeavyRefresh) {
+            if (getKind(other) == kind) {
                 count++;
                 sizeBytes += other.offer.layout().sizeBytes();
             }
         }
-        return count < (isHeavyRefresh ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizeBytes < MAX_CONCURRENT_BYTES;
+        return count < (kind == Kind.HEAVY_REFRESH ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizeBytes < MAX_CONCURRENT_BYTES;
     }
 
     private TransferPriority selectPriority(Download download) {
         if (isHeavyRefresh(download)) {
+            if (downloads.values().stream().filter(this::isHeavyRefresh).anyMatch(this::shortensReplay)) {
+                return TransferPriority.URGENT;
+            }
             // The longest log decides, since its refresh may be waiting for this one. All logs together count as full
             // at an eighth of the free space.
             double diskFraction = 8.0
@@ -207,10 +232,33 @@ public final class CheckpointDownloader {
                     .mapToDouble(other -> store.computeLogFraction(other.shard))
                     .reduce(diskFraction, Math::max));
         }
+        if (isBlocking(download)) {
+            return TransferPriority.BLOCKING;
+        }
         return coordinator.canDeferRepair(download.shard)
                         && repairDownloadCounts[download.shard] <= MAX_THROTTLED_REPAIR_DOWNLOADS
                 ? TransferPriority.Repair.createForFile(download.offer.layout().sizeBytes())
                 : TransferPriority.URGENT;
+    }
+
+    /**
+     * Returns whether a takeover would replay from this replica's checkpoint, or the source rebuilds the shard from its own, which
+     * it cannot replace during the download.
+     */
+    private boolean shortensReplay(Download download) {
+        return !coordinator.getPlacement().hasExecutingFollower(download.shard)
+                && (canTakeOver.test(download.shard)
+                        || coordinator.getDueTick() >= download.offer.position().tick());
+    }
+
+    /** While commits stop, they wait for the copy to the next primary of a heavy shard, or else for one to a second replica. */
+    private boolean isBlocking(Download download) {
+        return run.spec().isHeavy(download.shard)
+                && !coordinator.canDeferRepair(download.shard)
+                && (getKind(download) == Kind.HEAVY_SUCCESSION
+                        || startedDownloads.stream()
+                                .noneMatch(other ->
+                                        other.state != State.ENDED && getKind(other) == Kind.HEAVY_SUCCESSION));
     }
 
     private void scheduleNextChunk(Download download) {

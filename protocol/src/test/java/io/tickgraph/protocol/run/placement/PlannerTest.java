@@ -124,6 +124,21 @@ class PlannerTest {
         assertEquals("a=FORMER_PRIMARY b=FORMER_PRIMARY c=PRIMARY lacks MACHINE", fixture.planRoles());
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, a=STANDBY b=PRIMARY c=STORAGE", "false, a=SUCCESSOR b=PRIMARY c=STORAGE"})
+    void returnsHeavyShardToRestartedPrimaryOnlyDuringTakeover(boolean hasReplayed, String expectedRoles) {
+        fixture.isHeavy = true;
+        addThreeMembers();
+        fixture.namesWithoutMemory.add("c");
+        fixture.setHealth("a", Liveness.FAILED);
+        assertEquals("a=FORMER_PRIMARY b=PRIMARY c=STORAGE", fixture.planRoles());
+
+        fixture.setReplica("b", COMMITTED_TICK, hasReplayed ? COMMITTED_TICK : 0);
+        fixture.setReplica("a", COMMITTED_TICK, NO_TICK);
+        fixture.setHealth("a", Liveness.RESPONSIVE);
+        assertEquals(expectedRoles, fixture.planRoles());
+    }
+
     @Test
     void awaitsOtherHoldersOfHeavyShardBrieflyAfterRestart() {
         fixture.isHeavy = true;

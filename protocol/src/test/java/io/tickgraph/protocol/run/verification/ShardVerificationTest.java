@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class ShardVerificationTest {
     @Test
     void countsLagOfStandbyOnly() {
-        var shard = new ShardVerification();
+        var shard = new ShardVerification(false);
         shard.verifiedTick = 7;
         assertEquals(0, shard.countLagTicks(10));
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class StandbyWaitTest {
     private static final long TIMEOUT_NANOS = 10;
 
-    private final StandbyWait wait = new StandbyWait();
+    private final StandbyWait wait = new StandbyWait(false);
 
     @Test
     void neverPassesStandbyThatKeepsAdvancingCommits() {
@@ -31,6 +31,13 @@ class StandbyWaitTest {
 
         assertEquals(280, findLimitTick(275, 280, 1));
         assertEquals(280, findLimitTick(280, 280, TIMEOUT_NANOS));
+    }
+
+    @Test
+    void advancesAtThreeQuartersOfRateOfHeavyStandby() {
+        var heavyWait = new StandbyWait(true);
+        assertEquals(StandbyWait.NO_LIMIT, heavyWait.findLimitTick(200, 50, TIMEOUT_NANOS + 1, TIMEOUT_NANOS));
+        assertEquals(275, heavyWait.findLimitTick(200, 150, 1, TIMEOUT_NANOS));
     }
 
     @Test
