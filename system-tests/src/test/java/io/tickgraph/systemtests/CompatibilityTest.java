@@ -133,7 +133,7 @@ class CompatibilityTest extends SystemTestBase {
                 "Run " + run.id() + " has no event of its recomputation");
     }
 
-    private static Workload getBaseWorkload(Path fixture) {
-        return new Workload(fixture.resolve("scenario.toml"), fixture.resolve("graph"), List.of());
+    private static Workload getBaseWorkload(Path fixture) throws IOException {
+        return Workload.ofStoredRun(fixture.resolve("scenario.toml"), fixture.resolve("graph"));
     }
 }

@@ -42,7 +42,7 @@ class CorrectedRulesTest extends SystemTestBase {
     @Test
     void continuesAndForksUnaffectedRuns() throws Exception {
         Path graph = startFixture(ARCHIVE).resolve("graph");
-        var workload = new Workload(FIXTURE_DIRECTORY.resolve("interventions.toml"), graph, List.of());
+        var workload = Workload.ofStoredRun(FIXTURE_DIRECTORY.resolve("interventions.toml"), graph);
         cluster.runCommand("resume", 5);
         assertRunContinues(observeRun("5", workload.withOverrides(UNREACHABLE_TICK_COUNT)));
 

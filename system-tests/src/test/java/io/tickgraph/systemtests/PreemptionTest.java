@@ -8,7 +8,6 @@ import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.RunEstimate;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** P6: a run stops another only by priority, and the other then continues with the same results. */
@@ -46,8 +45,7 @@ class PreemptionTest extends SystemTestBase {
     void runThatAnEarlierVersionPreemptedResumes() throws Exception {
         Path fixture = startFixture(CompatibilityTest.FIXTURE_DIRECTORY.resolve("preemption-6347b605.zip"));
         cluster.getClient().cancelRun(2);
-        TestRun run =
-                observeRun("1", new Workload(fixture.resolve("scenario.toml"), fixture.resolve("graph"), List.of()));
+        TestRun run = observeRun("1", Workload.ofStoredRun(fixture.resolve("scenario.toml"), fixture.resolve("graph")));
 
         assertTrue(run.getCommittedTick() >= Integer.parseInt(Files.readString(fixture.resolve("committed-tick"))));
         assertRunContinues(run);

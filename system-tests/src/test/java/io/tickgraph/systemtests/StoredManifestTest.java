@@ -28,7 +28,7 @@ class StoredManifestTest extends SystemTestBase {
         cluster.startProcesses(cluster.listProcesses());
         waitUntilStored(2, "manifest");
 
-        var workload = new Workload(fixture.resolve("scenario.toml"), fixture.resolve("graph"), List.of());
+        var workload = Workload.ofStoredRun(fixture.resolve("scenario.toml"), fixture.resolve("graph"));
         assertRunContinues(observeRun("2", workload.withOverrides(UNREACHABLE_TICK_COUNT)));
         TestRun parent = observeRun("1", workload);
         assertRunCompletes(parent);

@@ -29,8 +29,9 @@ record StoredRun(long id, Kind kind, int tick, String scenario, String graph, Li
         ApiJson.MAPPER.writeValue(fixture.resolve(FILE_NAME).toFile(), runs);
     }
 
-    Workload getWorkload(Path fixture) {
-        return new Workload(fixture.resolve(scenario), fixture.resolve(graph), overrides);
+    Workload getWorkload(Path fixture) throws IOException {
+        return Workload.ofStoredRun(fixture.resolve(scenario), fixture.resolve(graph))
+                .withOverrides(overrides.toArray(String[]::new));
     }
 
     Path getResultDirectory(Path fixture) {

@@ -46,6 +46,7 @@ final class CorruptionTest {
                 ReferenceEquivalenceTest.formatEpidemicTable(0),
                 ReferenceEquivalenceTest.formatEpidemicTable(1),
                 TriggerWakesTest.formatRolloutTable(1000),
+                TriggerWakesTest.formatRolloutTable(1000).replace("per_tick", "event"),
                 "name = 'signal-audit'\nhistory_words = 3",
                 "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false",
                 KernelEquivalenceTest.SEIRS,
@@ -73,6 +74,15 @@ final class CorruptionTest {
                 18_000,
                 graph -> graph.loadModel(1, ReferenceEquivalenceTest.formatEpidemicTable(seed)),
                 TRIAL_COUNT / 8);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1})
+    void everyFlipIsDetectedOrHarmlessInLargeShardsOfKernel(int seed) throws IOException {
+        String modelTable = seed == 0
+                ? KernelEquivalenceTest.SEIRS
+                : ReferenceEquivalenceTest.formatEpidemicTable(0).replace("per_tick", "event");
+        assertFlipsDetectedOrHarmless(seed, 18_000, graph -> graph.loadModel(1, modelTable), TRIAL_COUNT / 8);
     }
 
     /** Half of the broadcasts start or stop in each tick, so the shards soon build their tables of group targets. */

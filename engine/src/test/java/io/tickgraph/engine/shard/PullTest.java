@@ -107,6 +107,7 @@ final class PullTest {
     void closureHasSameEffectWithoutTransitionList(String activity) throws IOException {
         String table = """
                 name = 'epidemic'
+                transmission_method = 'per_tick'
                 states = ['S', 'I']
                 weight_attribute = false
                 seeds = [{ state = 'I', fraction = 0.05 }]

@@ -149,6 +149,7 @@ final class ReferenceEquivalenceTest {
     static String formatEpidemicTable(int seed) {
         return """
         name = 'epidemic'
+        transmission_method = 'per_tick'
         states = ['S', 'I', 'R']
         weight_attribute = %s
         susceptibility = { by = 'age', breaks = [2], values = [0.5, 3] }

@@ -29,6 +29,7 @@ final class TriggerWakesTest {
     static String formatRolloutTable(int seedPeriodTicks) {
         return """
                 name = 'epidemic'
+                transmission_method = 'per_tick'
                 states = ['S', 'I', 'V', 'W']
                 weight_attribute = false
                 transmissions = [{from = 'S', to = 'I', contact = 'I', probability = 0.05}]
