@@ -1,5 +1,6 @@
 package io.tickgraph.models.epidemic;
 
+import java.util.List;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.ScenarioHistory;
@@ -35,7 +36,11 @@ final class FactorStreams {
     }
 
     private static Map<String, Source> mapSources(Stage stage, String key) {
-        Map<String, Source> inherited = stage.parent() == null ? Map.of() : mapSources(stage.parent(), key);
+        return stage.computeInherited(
+                List.of(Source.class, key), Map.of(), (ancestor, inherited) -> matchSources(ancestor, key, inherited));
+    }
+
+    private static Map<String, Source> matchSources(Stage stage, String key, Map<String, Source> inherited) {
         Map<String, Parameter> factors = mapDrawnFactors(stage, key);
         Map<String, Parameter> parentFactors = stage.parent() == null ? Map.of() : mapDrawnFactors(stage.parent(), key);
         Map<String, String> parentPaths = stage.hasFourthVersion()

@@ -15,6 +15,11 @@ import java.util.stream.IntStream;
 record InterventionEntry(Stage stage, Parameter table, int index) {
     private static final List<String> TYPES = List.of("closure", "isolation", "testing", "tracing", "vaccination");
 
+    /** An index has had {@code type}, which is empty without an entry, since {@code creationTick}, and its first entry in {@code firstUseTick}. */
+    private record Origin(String type, int creationTick, int firstUseTick) {
+        static final Origin UNUSED = new Origin("", 0, Integer.MAX_VALUE);
+    }
+
     static List<InterventionEntry> listEntries(Stage stage) {
         List<Parameter> tables = stage.model().get("interventions").asList();
         return IntStream.range(0, tables.size())
@@ -48,16 +53,26 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
 
     /** Returns whether a fork put this intervention at the index of another. */
     boolean replacesAnother() {
-        int creationTick = findChangeTick(_ -> "");
-        return stage.listLineage().stream()
-                .anyMatch(ancestor -> ancestor.firstTick() < creationTick
-                        && index
-                                < ancestor.model().get("interventions").asList().size());
+        Origin origin = findOrigin();
+        return origin.firstUseTick() < origin.creationTick();
     }
 
     /** Returns the suffix of the names under which this intervention keeps state. */
     String formatIdentity() {
-        return index + (replacesAnother() ? "_from_" + findChangeTick(_ -> "") : "");
+        return index + (replacesAnother() ? "_from_" + findOrigin().creationTick() : "");
+    }
+
+    private Origin findOrigin() {
+        return stage.computeInherited(List.of(Origin.class, index), Origin.UNUSED, (ancestor, previous) -> {
+            List<Parameter> tables = ancestor.model().get("interventions").asList();
+            String type = index < tables.size() ? parseType(tables.get(index)) : "";
+            if (type.equals(previous.type())) {
+                return previous;
+            }
+            int firstUseTick =
+                    type.isEmpty() ? previous.firstUseTick() : Math.min(previous.firstUseTick(), ancestor.firstTick());
+            return new Origin(type, ancestor.firstTick(), firstUseTick);
+        });
     }
 
     PersonFilter parseFilter() {

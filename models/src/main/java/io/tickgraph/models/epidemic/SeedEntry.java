@@ -22,8 +22,11 @@ import java.util.stream.Stream;
  */
 record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet from, int state) {
     static List<SeedEntry> listEntries(Stage stage) {
+        return stage.computeInherited(SeedEntry.class, List.of(), SeedEntry::parseEntries);
+    }
+
+    private static List<SeedEntry> parseEntries(Stage stage, List<SeedEntry> parentEntries) {
         Stage parent = stage.parent();
-        List<SeedEntry> parentEntries = parent == null ? List.of() : listEntries(parent);
         Map<String, ArrayDeque<SeedEntry>> unmatchedEntries = parentEntries.stream()
                 .collect(Collectors.groupingBy(
                         entry -> describeSeed(entry.table), Collectors.toCollection(ArrayDeque::new)));
@@ -53,7 +56,7 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                             stage),
                     Parameters.parseName(table.get("state"), stage.disease().states())));
         }
-        return entries;
+        return List.copyOf(entries);
     }
 
     static String describeSeed(Parameter table) {

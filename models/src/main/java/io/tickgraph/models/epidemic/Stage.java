@@ -1,5 +1,10 @@
 package io.tickgraph.models.epidemic;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One scenario of a run's lineage. A run that is no fork has a single stage.
  *
  * @param firstTick the first tick that runs under {@code model}
+ * @param inheritedValues the results of {@link #computeInherited}
  */
 record Stage(
         @Nullable Stage parent,
@@ -22,7 +28,8 @@ record Stage(
         List<VertexAttribute> attributes,
         Layers layers,
         Disease disease,
-        Calendar calendar) {
+        Calendar calendar,
+        Map<Object, Object> inheritedValues) {
     /** Returns the stage of the scenario itself. */
     static Stage parseLineage(ModelBuilder builder) {
         Stage parent = null;
@@ -47,21 +54,45 @@ record Stage(
             throw model.get("start_date")
                     .createError("a fork must keep the start_date and ticks_per_day of its parent");
         }
-        return new Stage(parent, firstTick, model, attributes, layers, disease, calendar);
+        return new Stage(parent, firstTick, model, attributes, layers, disease, calendar, new HashMap<>());
     }
 
     /** Returns the ancestors, earliest first, and this stage. */
     List<Stage> listLineage() {
-        List<Stage> stages = parent == null ? new ArrayList<>() : parent.listLineage();
-        stages.add(this);
-        return stages;
+        var stages = new ArrayList<Stage>();
+        for (Stage stage = this; stage != null; stage = stage.parent) {
+            stages.add(stage);
+        }
+        return stages.reversed();
+    }
+
+    /**
+     * Returns the result of {@code step} for this stage and its parent's result, which is {@code initialValue} without a parent.
+     * Each stage computes it once for {@code key}, so that configuring a model stays linear in the length of the lineage.
+     */
+    @SuppressWarnings("unchecked") // Each key has values of one type.
+    <T> T computeInherited(Object key, T initialValue, BiFunction<Stage, T, T> step) {
+        var pendingStages = new ArrayDeque<Stage>();
+        Stage stage = this;
+        for (; stage != null && !stage.inheritedValues.containsKey(key); stage = stage.parent) {
+            pendingStages.push(stage);
+        }
+        T value = stage == null ? initialValue : (T) Objects.requireNonNull(stage.inheritedValues.get(key));
+        for (Stage pending : pendingStages) {
+            value = step.apply(pending, value);
+            pending.inheritedValues.put(key, value);
+        }
+        return value;
     }
 
     /** Returns the first tick since which {@code property} of the {@code [model]} table has had its present value. */
     int findChangeTick(Function<Parameter, Object> property) {
-        return parent != null && property.apply(parent.model).equals(property.apply(model))
-                ? parent.findChangeTick(property)
-                : firstTick;
+        Stage stage = this;
+        Object value = parent == null ? null : property.apply(model);
+        while (stage.parent != null && property.apply(stage.parent.model).equals(value)) {
+            stage = stage.parent;
+        }
+        return stage.firstTick;
     }
 
     /** Returns whether this stage, which may be an ancestor, has the rules of scenario version 4. */
@@ -79,8 +110,10 @@ record Stage(
 
     /** Returns the scenario version of the stage under which {@code tick} runs. */
     int findVersionIn(int tick) {
-        return parent != null && tick < firstTick
-                ? parent.findVersionIn(tick)
-                : model.getHistory().version();
+        Stage stage = this;
+        while (stage.parent != null && tick < stage.firstTick) {
+            stage = stage.parent;
+        }
+        return stage.model.getHistory().version();
     }
 }

@@ -38,9 +38,11 @@ record Testing(
 
     /** Returns whether the stage or an ancestor tests, since results arrive even if a fork removes the intervention. */
     static boolean isUsedIn(Stage stage) {
-        return stage.listLineage().stream()
-                .anyMatch(ancestor ->
-                        !InterventionEntry.listEntries(ancestor, "testing").isEmpty());
+        return stage.computeInherited(
+                Testing.class,
+                false,
+                (ancestor, wasUsed) ->
+                        wasUsed || !InterventionEntry.listEntries(ancestor, "testing").isEmpty());
     }
 
     /** Returns null without testing. For an ancestor, it declares only the fields. */
