@@ -3,12 +3,13 @@
 from tickgraph.cluster import Cluster
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError, TickgraphError
 from tickgraph.run import ArchiveStatus, Run, RunStatus
-from tickgraph.sweep import SweepResults, run_sweep
+from tickgraph.sweep import Ensemble, SweepResults, run_sweep
 
 __all__ = [
     "ArchiveStatus",
     "Cluster",
     "ClusterUnavailableError",
+    "Ensemble",
     "InvalidInputError",
     "Run",
     "RunFailedError",

@@ -1,5 +1,9 @@
 package io.tickgraph.cli.sweep;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.results.BuildInfo;
 import io.tickgraph.engine.results.PendingFile;
@@ -44,6 +48,20 @@ final class RunStore {
                 .map(point -> List.of(new Provenance.Ancestor(point.parent().scenario(), point.tick())))
                 .orElse(List.of());
         return createTask(scenario, forkPoint, ancestors, origin, source);
+    }
+
+    /** Creates the task that continues {@code earlier} under {@code scenario}, which has no history. */
+    RunTask createContinuation(Scenario scenario, Sweep.EarlierRun earlier, ScenarioSource source) {
+        var ancestors = new ArrayList<Provenance.Ancestor>();
+        earlier.lineage().forEach((firstTick, ancestor) -> {
+            Integer nextTick = earlier.lineage().higherKey(firstTick);
+            ancestors.add(new Provenance.Ancestor(ancestor, nextTick == null ? earlier.getLastTick() : nextTick - 1));
+        });
+        // A manifest also has the top-level keys of the listed ancestors, which the fork's scenario lacks.
+        String origin = Lineages.isListed(ancestors.size())
+                ? earlier.lineage().values().stream().map(Scenario::toJson).collect(Collectors.joining())
+                : "";
+        return createTask(earlier.createFork(scenario), Optional.empty(), List.copyOf(ancestors), origin, source);
     }
 
     private RunTask createTask(

@@ -33,7 +33,8 @@ public final class SweepCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         runner.validateOptions();
         var inputFiles = new InputFileRecorder();
-        Sweep sweep = inputFiles.recordReads(() -> SweepFile.readSweep(sweepFile));
+        var earlierSweeps = new StoredSweep(runner.readGraphManifest());
+        Sweep sweep = inputFiles.recordReads(() -> SweepFile.readSweep(sweepFile, earlierSweeps));
         SweepRunner.Results results = runner.runSweep(
                 sweep, String.valueOf(sweepFile.getFileName()), outputDirectory, inputFiles.listFiles());
         System.err.println("Executed " + results.executedCount() + " runs and reused " + results.reusedCount()

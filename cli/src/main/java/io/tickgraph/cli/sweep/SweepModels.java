@@ -1,5 +1,6 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.engine.scenario.AncestorChecks;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.api.Counter;
@@ -45,9 +46,9 @@ final class SweepModels {
     private Optional<HubTable> hubTable = Optional.empty();
     private Optional<BreakdownTable> breakdownTable = Optional.empty();
 
-    private record VariantKey(String parentJson, String variantJson) {
+    private record VariantKey(String parentJson, String variantJson, String earlierJson) {
         VariantKey(Sweep.Group group, Sweep.Variant variant) {
-            this(group.parent().toJson(), variant.scenario().toJson());
+            this(group.parent().toJson(), variant.scenario().toJson(), variant.findEarlierRun(0).map(run -> run.getParent().toJson()).orElse(""));
         }
     }
 
@@ -190,6 +191,7 @@ final class SweepModels {
                         case Sweep.ForkAtTick _ -> loadFork(group, variant, group.forkTick());
                         case Sweep.ForkAtThreshold _ -> loadForkAtThreshold(group, variant);
                     })
+                    .or(() -> variant.findEarlierRun(0).map(earlier -> loadContinuation(variant.scenario(), earlier)))
                     .orElseGet(() -> loadModel(variant.scenario()));
             if (sweep.forkRule().orElse(null) instanceof Sweep.ForkAtThreshold
                     && (sweep.replicateCount() > 1 || sweep.groups().size() > 1)) {
@@ -253,9 +255,31 @@ final class SweepModels {
         return model;
     }
 
+    private ModelDefinition loadContinuation(Scenario scenario, Sweep.EarlierRun earlier) {
+        ModelDefinition model = loadModel(earlier.createFork(scenario));
+        ModelDefinition parent = configureModel(earlier.getParent());
+        model.checkForkOf(parent);
+        if (AncestorChecks.isRequired(model, parent)) {
+            earlier.lineage().values().forEach(ancestor -> AncestorChecks.checkAncestor(model, parent, configureModel(ancestor)));
+        }
+        if (!model.counterTables().isEmpty()) {
+            List<CounterTable> firstTables = configureModel(earlier.lineage().firstEntry().getValue()).counterTables();
+            for (CounterTable table : model.counterTables()) {
+                if (firstTables.stream().noneMatch(first -> first.name().equals(table.name()))) {
+                    throw new InvalidInputException("with 'continue_from', the counter table '" + table.name()
+                            + "' must exist from tick 0. Define it in the base scenario of the first sweep, or remove it in [set]");
+                }
+            }
+        }
+        return model;
+    }
+
     private ModelDefinition loadModel(Scenario scenario) {
-        return modelsByScenarioJson.computeIfAbsent(
-                scenario.toJson(), _ -> ModelLoader.loadModel(scenario, graph, scenario.getModelJar()));
+        return modelsByScenarioJson.computeIfAbsent(scenario.toJson(), _ -> configureModel(scenario));
+    }
+
+    private ModelDefinition configureModel(Scenario scenario) {
+        return ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
     }
 
     /** Returns the name of the entries into the target of the first transmission, which only an epidemic model has. */

@@ -77,6 +77,7 @@ public final class SweepRunner {
      * @param inputFiles the files that the results must not replace
      */
     public Results runSweep(Sweep sweep, String title, Path outputDirectory, List<Path> inputFiles) throws IOException {
+        checkStateKeys(sweep, outputDirectory);
         GraphManifest graph = readGraphManifest();
         SweepModels models = SweepModels.validateSweep(sweep, graph);
         Path runsDirectory = Files.createDirectories(outputDirectory.resolve(RunStore.DIRECTORY_NAME));
@@ -97,6 +98,19 @@ public final class SweepRunner {
         }
     }
 
+    private void checkStateKeys(Sweep sweep, Path outputDirectory) throws IOException {
+        if (cluster.isSpecified() && (sweep.keepsStates() || sweep.earlierDirectory().isPresent())) {
+            throw new InvalidInputException("'keep_states' and 'continue_from' require a sweep without a cluster."
+                    + " On a cluster, continue a run with 'tickgraph fork'");
+        }
+        if (sweep.earlierDirectory().isPresent()
+                && Files.exists(outputDirectory)
+                && Files.isSameFile(outputDirectory, sweep.earlierDirectory().get())) {
+            throw new InvalidInputException("'continue_from' is the output directory " + outputDirectory
+                    + ", whose tables this sweep would replace. Choose another output directory");
+        }
+    }
+
     private Results executeLocally(
             Sweep sweep,
             SweepModels models,
@@ -105,7 +119,7 @@ public final class SweepRunner {
             ProgressBar progressBar,
             Path outputDirectory)
             throws IOException {
-        try (var states = new StateStore(outputDirectory, models.getGraph().contentHash(), false, Optional.empty());
+        try (var states = new StateStore(outputDirectory, models.getGraph().contentHash(), sweep.keepsStates(), sweep.earlierDirectory());
                 var backend = new LocalBackend(
                         new ShardedEngine()::createProgram,
                         graphDirectory,
@@ -210,6 +224,7 @@ public final class SweepRunner {
                         models.getBreakdownTable().isPresent()
                                 ? models.getBreakdownTable().get().writeTable(stagingDirectory, runs, manifest)
                                 : List.of());
+        StoredSweep.recordLayout(sweep, runs, manifest);
         directory.commitFiles(manifest);
         return new Results(runs, scheduler.getExecutedCount(), scheduler.getReusedCount());
     }

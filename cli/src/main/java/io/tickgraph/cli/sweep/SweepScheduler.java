@@ -165,14 +165,17 @@ final class SweepScheduler {
                 && (forkPoint.isEmpty()
                         || variant.scenario().toJson().equals(group.parent().toJson()));
         Scenario scenario = createReplicate(variant.scenario(), replicate);
+        ScenarioSource source = describeSource(sweepName + "/" + variant.name(), group, variant.gridValues());
         RunTask task = equalsParent
                 ? createParentTask(group, replicate)
-                : store.createTask(
-                        forkPoint
-                                .map(point -> scenario.asForkOf(point.parent().scenario(), point.tick()))
-                                .orElse(scenario),
-                        forkPoint,
-                        describeSource(sweepName + "/" + variant.name(), group, variant.gridValues()));
+                : variant.findEarlierRun(replicate)
+                        .map(earlier -> store.createContinuation(scenario, earlier, source))
+                        .orElseGet(() -> store.createTask(
+                                forkPoint
+                                        .map(point -> scenario.asForkOf(point.parent().scenario(), point.tick()))
+                                        .orElse(scenario),
+                                forkPoint,
+                                source));
         try {
             executeOnce(task);
         } catch (IOException exception) {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import static io.tickgraph.engine.results.JsonFiles.MAPPER;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -90,6 +91,22 @@ public final class ManifestFile {
     /** Returns {@code columns} as the JSON array that a manifest has for each file. */
     public static String formatColumns(List<TableColumn> columns) {
         return MAPPER.valueToTree(columns).toString();
+    }
+
+    /** Stores the record {@code value} under the top-level {@code key}. */
+    public void setValue(String key, Object value) {
+        root.set(key, MAPPER.valueToTree(value));
+    }
+
+    /** Returns an empty result if the top-level {@code key} is absent, or is not a complete record of {@code type}. */
+    public <T> Optional<T> findValue(String key, Class<T> type) {
+        try {
+            return Optional.ofNullable(MAPPER.readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(root.has(key) ? root.get(key) : MAPPER.nullNode()));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** Lists the file {@code name}, whose content is currently at {@code contentPath}. */

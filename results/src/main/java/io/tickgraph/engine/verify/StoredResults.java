@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  *
  * @param fileNames the regular files in {@code directory}. A name from the manifest is opened only if it is among them
  */
-record StoredResults(Path directory, ManifestFile manifest, List<String> fileNames) {
-    static StoredResults readDirectory(Path directory) throws IOException {
+public record StoredResults(Path directory, ManifestFile manifest, List<String> fileNames) {
+    public static StoredResults readDirectory(Path directory) throws IOException {
         checkInput(Files.isDirectory(directory), "%s is neither a run id nor a directory", directory);
         Path path = directory.resolve(ManifestFile.FILE_NAME);
         ManifestFile manifest = ManifestFile.readFile(path, "Restore it, or download the results again.")
@@ -53,10 +53,12 @@ record StoredResults(Path directory, ManifestFile manifest, List<String> fileNam
         return Graph.loadWithContent(graphDirectory, manifest.getGraphHash(), manifest.parseGraphOrigin());
     }
 
-    Provenance readProvenance(GraphManifest graph) {
+    public Provenance readProvenance(GraphManifest graph) {
         NavigableMap<Integer, Scenario> scenarios = manifest.parseLineage();
+        var jarsByName = new HashMap<String, byte[]>();
         scenarios.replaceAll((_, scenario) -> ResultDirectory.findJarFileName(scenario)
-                .map(name -> attachJar(scenario, name))
+                .map(name -> scenario.withModelJar(
+                        jarsByName.computeIfAbsent(name, _ -> attachJar(scenario, name).getModelJar())))
                 .orElse(scenario));
         return Provenance.createForLineage(graph, scenarios);
     }

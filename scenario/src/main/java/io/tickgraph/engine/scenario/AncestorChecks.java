@@ -12,17 +12,10 @@ import java.util.stream.Stream;
 public final class AncestorChecks {
     private AncestorChecks() {}
 
-    /**
-     * Returns the ancestors of {@code parentScenario} that {@code fork} must be checked against, latest first and without
-     * jars. There are none if it has only tables and counters of {@code parent}, which passed the same checks.
-     */
-    public static Stream<Scenario> streamEarlierScenarios(
-            ModelDefinition fork, ModelDefinition parent, Scenario parentScenario) {
-        return listTableNames(parent).containsAll(listTableNames(fork))
-                        && listCounterNames(parent).containsAll(listCounterNames(fork))
-                ? Stream.empty()
-                : Lineages.deriveLineage(parentScenario).reversed().values().stream()
-                        .skip(1);
+    /** Returns false if {@code fork} has only tables and counters of {@code parent}, which has passed the same checks. */
+    public static boolean isRequired(ModelDefinition fork, ModelDefinition parent) {
+        return !listTableNames(parent).containsAll(listTableNames(fork))
+                || !listCounterNames(parent).containsAll(listCounterNames(fork));
     }
 
     /** Also refuses a table that returns, because the ticks since its removal would look like ticks without events. */

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.scenario;
 
+import java.util.Collection;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import java.math.BigDecimal;
@@ -37,7 +38,7 @@ public final class SweepFile {
     private final Set<String> pooledKeys = new HashSet<>();
     private int variantCount;
 
-    private record GridPoint(Map<String, Parameter> values, Scenario scenario) {
+    record GridPoint(Map<String, Parameter> values, Scenario scenario) {
         Map<String, String> formatLabels() {
             var labels = new LinkedHashMap<String, String>();
             values.forEach((key, value) -> labels.put(key, formatLabel(value)));
@@ -50,6 +51,15 @@ public final class SweepFile {
     }
 
     /** Paths in {@code file} are relative to its directory. Throws {@link InvalidInputException} with file and line. */
+    public static Sweep readSweep(Path file, SweepLayout.Reader earlierSweeps) {
+        TrackedParameter root = readRoot(file);
+        var sweepFile = new SweepFile(file.resolveSibling(""));
+        return root.get("continue_from").isPresent()
+                ? sweepFile.parseContinuation(root, new SweepContinuation(sweepFile, root, earlierSweeps))
+                : sweepFile.parseSweep(root);
+    }
+
+    /** Like {@link #readSweep(Path, SweepLayout.Reader)}, for a file without {@code continue_from}. */
     public static Sweep readSweep(Path file) {
         return new SweepFile(file.resolveSibling("")).parseSweep(readRoot(file));
     }
@@ -63,6 +73,11 @@ public final class SweepFile {
     }
 
     private Sweep parseSweep(TrackedParameter root) {
+        for (String key : List.of("members", "added_ticks")) {
+            if (root.get(key).isPresent()) {
+                throw root.get(key).createError("this key requires 'continue_from'");
+            }
+        }
         Scenario base = readBaseScenario(root);
         int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         var groups = new ArrayList<Sweep.Group>();
@@ -75,6 +90,21 @@ public final class SweepFile {
             groups.add(new Sweep.Group(
                     point.formatLabels(), parent, forkTick, parseVariants(root.get("scenarios"), point)));
         }
+        return createSweep(root, replicateCount, forkRule, groups, Optional.empty());
+    }
+
+    private Sweep parseContinuation(TrackedParameter root, SweepContinuation continuation) {
+        int replicateCount = continuation.selectReplicateCount(root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1));
+        return createSweep(
+                root, replicateCount, Optional.empty(), continuation.expandGroups(), Optional.of(continuation.getDirectory()));
+    }
+
+    private Sweep createSweep(
+            TrackedParameter root,
+            int replicateCount,
+            Optional<Sweep.ForkRule> forkRule,
+            List<Sweep.Group> groups,
+            Optional<Path> earlierDirectory) {
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
         var outputs = new SweepOutputs(
                 pooledKeys,
@@ -84,7 +114,7 @@ public final class SweepFile {
                         .map(hub -> HubSettings.parseSettings(
                                 hub, groups.getFirst().variants().size())));
         var sweep =
-                new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds, outputs);
+                new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds, outputs, root.get("keep_states").asBooleanOr(false), earlierDirectory);
         root.checkAllKeysRead((_, _) -> false);
         return sweep;
     }
@@ -104,7 +134,7 @@ public final class SweepFile {
         }
     }
 
-    private List<Sweep.Variant> parseVariants(Parameter entries, GridPoint parent) {
+    List<Sweep.Variant> parseVariants(Parameter entries, GridPoint parent) {
         if (entries.asList().isEmpty()) {
             variantCount++;
             return List.of(new Sweep.Variant("baseline", Map.of(), parent.scenario()));
@@ -147,7 +177,7 @@ public final class SweepFile {
         }
     }
 
-    private Scenario applySettings(Scenario base, Parameter settings, Set<String> fixedKeys) {
+    Scenario applySettings(Scenario base, Parameter settings, Set<String> fixedKeys) {
         Scenario scenario = base;
         for (String key : listOverrideKeys(settings, fixedKeys)) {
             scenario = applyOverride(scenario, key, settings.get(key));
@@ -162,42 +192,70 @@ public final class SweepFile {
         if (!path.isPresent()) {
             return expandGrid(base, grid, SHARED_KEYS);
         }
-        recordKind(SAMPLE_COLUMN, Parameter.Kind.INTEGER);
-        List<Parameter> samples = SampleFile.readSamples(resolvePath(path), MAX_VARIANT_COUNT);
+        List<Parameter> samples = readSamples(path);
         boolean hasSeeds = samples.getFirst().getKeys().contains(SEED_KEY);
         boolean isPooled = root.get("pool_samples").asBooleanOr(hasSeeds);
         var points = new ArrayList<GridPoint>();
         for (int index = 0; index < samples.size(); index++) {
             Parameter sample = samples.get(index);
-            var sampleValues = new LinkedHashMap<String, Parameter>();
-            sampleValues.put(SAMPLE_COLUMN, new TrackedParameter(new Node.Scalar((long) index, "")));
-            for (String key : sample.getKeys()) {
-                if (!key.equals(SEED_KEY)) { // The tables have that column in any case.
-                    recordKind(key, sample.get(key).getKind());
-                    sampleValues.put(normalizeKey(key), sample.get(key));
-                }
-            }
-            checkLabelsKept(grid, sampleValues);
-            var fixedKeys = new HashSet<>(SHARED_KEYS);
-            fixedKeys.addAll(sampleValues.keySet());
-            Scenario scenario = applySettings(base, sample, Set.of("ticks"));
-            if (isPooled) {
-                pooledKeys.addAll(sampleValues.keySet());
-            }
+            Map<String, Parameter> labels = labelSample(index, Map.of(), sample, isPooled);
+            Scenario scenario = applySample(base, sample);
             if (isPooled && !hasSeeds) { // Pooled runs must be independent.
                 scenario = scenario.withOverrides(List.of("seed=" + (base.getSeed() + (long) index * replicateCount)));
             }
-            for (GridPoint point : expandGrid(scenario, grid, fixedKeys)) {
-                var values = new LinkedHashMap<>(sampleValues);
-                values.putAll(point.values());
-                points.add(new GridPoint(values, point.scenario()));
-            }
+            points.addAll(expandSampleGrid(scenario, labels, grid));
             checkLimit(path, points.size(), MAX_VARIANT_COUNT, "parameter combinations");
         }
         return points;
     }
 
-    private void recordKind(String key, Parameter.Kind kind) {
+    /** Returns no samples if {@code path} is absent. */
+    List<Parameter> readSamples(Parameter path) {
+        return path.isPresent() ? SampleFile.readSamples(resolvePath(path), MAX_VARIANT_COUNT) : List.of();
+    }
+
+    /** Declares and returns the columns of a sample: its index, {@code otherValues}, and the keys that it sets. */
+    Map<String, Parameter> labelSample(int index, Map<String, Parameter> otherValues, Parameter sample, boolean isPooled) {
+        var labels = new LinkedHashMap<String, Parameter>();
+        labels.put(SAMPLE_COLUMN, new TrackedParameter(new Node.Scalar((long) index, "")));
+        labels.putAll(otherValues);
+        sample.getKeys().stream()
+                .filter(key -> !key.equals(SEED_KEY)) // The tables have that column in any case.
+                .forEach(key -> labels.put(normalizeKey(key), sample.get(key)));
+        labels.forEach((key, value) -> recordKind(key, value.getKind()));
+        if (isPooled) {
+            poolKeys(labels.keySet());
+        }
+        return labels;
+    }
+
+    void poolKeys(Collection<String> keys) {
+        pooledKeys.addAll(keys);
+    }
+
+    Scenario applySample(Scenario base, Parameter sample) {
+        return applySettings(base, sample, Set.of("ticks"));
+    }
+
+    /** Returns the points of the top-level {@code grid} for a sample with {@code labels}. */
+    List<GridPoint> expandSampleGrid(Scenario scenario, Map<String, Parameter> labels, Parameter grid) {
+        checkLabelsKept(grid, labels);
+        var fixedKeys = new HashSet<>(SHARED_KEYS);
+        fixedKeys.addAll(labels.keySet());
+        var points = new ArrayList<GridPoint>();
+        for (GridPoint point : expandGrid(scenario, grid, fixedKeys)) {
+            var values = new LinkedHashMap<>(labels);
+            values.putAll(point.values());
+            points.add(new GridPoint(values, point.scenario()));
+        }
+        return points;
+    }
+
+    void checkVariantCount(Parameter cause) {
+        checkLimit(cause, variantCount, MAX_VARIANT_COUNT, "parameter combinations");
+    }
+
+    void recordKind(String key, Parameter.Kind kind) {
         gridKinds.computeIfAbsent(normalizeKey(key), _ -> new HashSet<>()).add(kind);
     }
 
@@ -333,7 +391,7 @@ public final class SweepFile {
         return key.strip().replace('[', '.').replace("]", "");
     }
 
-    private static String findTargetKey(String key) {
+    static String findTargetKey(String key) {
         return String.join(".", parseTargetPath(key));
     }
 

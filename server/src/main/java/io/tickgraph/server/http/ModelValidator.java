@@ -51,9 +51,10 @@ record ModelValidator(
             ModelDefinition parent = ModelLoader.loadModel(parentScenario, manifest, getJar(parentScenario));
             model.checkForkOf(parent);
             listRequiredIds(parent).forEach(requiredIds::remove);
-            Stream<Scenario> earlierScenarios = Lineages.isListed(Lineages.countAncestors(scenario))
-                    ? ancestorJsons.stream().skip(1).map(Scenario::parseJson)
-                    : AncestorChecks.streamEarlierScenarios(model, parent, parentScenario);
+            Stream<Scenario> earlierScenarios = ancestorJsons.stream().skip(1).map(Scenario::parseJson);
+            if (!Lineages.isListed(Lineages.countAncestors(scenario)) && AncestorChecks.isRequired(model, parent)) {
+                earlierScenarios = Lineages.deriveLineage(parentScenario).reversed().values().stream().skip(1);
+            }
             earlierScenarios.forEach(ancestor -> AncestorChecks.checkAncestor(
                     model, parent, ModelLoader.loadModel(ancestor, manifest, getJar(ancestor))));
         }
