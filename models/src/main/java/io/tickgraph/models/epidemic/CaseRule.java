@@ -100,8 +100,7 @@ record CaseRule(
             return null;
         }
         // A rule that a fork removes leaves its field set, so a later rule at its index needs another.
-        int firstTick = entry.findChangeTick(
-                table -> Boolean.toString(table.get(CAPACITY_KEY).isPresent()));
+        int firstTick = entry.findAdditionTick(CAPACITY_KEY);
         return configuration
                 .declarations()
                 .declareField(

@@ -1,5 +1,6 @@
 package io.tickgraph.models.epidemic;
 
+import java.util.Optional;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
@@ -30,7 +31,9 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
             DwellTime dwell,
             Parameter source) {}
 
-    static Disease parseDisease(Parameter model, List<VertexAttribute> attributes, Layers layers) {
+    /** Reuses the dwell times of {@code earlierTransitions} that are equal at the same index, since tabulating one is slow. */
+    static Disease parseDisease(
+            Parameter model, List<VertexAttribute> attributes, Layers layers, List<Transition> earlierTransitions) {
         List<String> states = parseStateNames(Parameters.getElements(model.get("states")));
         var transmissions = new ArrayList<Transmission>();
         for (Parameter entry : model.get("transmissions").asList()) {
@@ -51,7 +54,12 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
                             ? StratifiedValue.parseValue(probability, attributes, value -> value.asDoubleIn(0, 1))
                             : null,
                     entry.get("severe").asBooleanOr(false),
-                    DwellTime.parseDwell(entry.get("dwell"), attributes),
+                    Optional.of(transitions.size())
+                            .filter(index -> index < earlierTransitions.size())
+                            .map(earlierTransitions::get)
+                            .filter(earlier -> Parameters.areEqual(entry.get("dwell"), earlier.source().get("dwell")))
+                            .map(Transition::dwell)
+                            .orElseGet(() -> DwellTime.parseDwell(entry.get("dwell"), attributes)),
                     entry));
         }
         return new Disease(states, 0, transmissions, transitions);

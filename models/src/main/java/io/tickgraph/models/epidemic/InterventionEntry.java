@@ -51,6 +51,17 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
         });
     }
 
+    /** Returns the first tick since which this index has had the present type and {@code key}, which the entry must have. */
+    int findAdditionTick(String key) {
+        int keyTick = stage.computeInherited(List.of(key, index), Integer.MAX_VALUE, (ancestor, previousTick) -> {
+            List<Parameter> tables = ancestor.model().get("interventions").asList();
+            return index < tables.size() && tables.get(index).get(key).isPresent()
+                    ? Math.min(previousTick, ancestor.firstTick())
+                    : Integer.MAX_VALUE;
+        });
+        return Math.max(keyTick, findOrigin().creationTick());
+    }
+
     /** Returns whether a fork put this intervention at the index of another. */
     boolean replacesAnother() {
         Origin origin = findOrigin();

@@ -30,25 +30,38 @@ record Stage(
         Disease disease,
         Calendar calendar,
         Map<Object, Object> inheritedValues) {
-    /** Returns the stage of the scenario itself. */
+    /** Returns the stage of the scenario itself. Consecutive ancestors before the parent share a stage if their models are equal. */
     static Stage parseLineage(ModelBuilder builder) {
         Stage parent = null;
         int firstTick = 0;
-        for (ScenarioHistory.Ancestor ancestor :
-                builder.getParameters().getHistory().ancestors()) {
-            parent = parseStage(parent, firstTick, ancestor.parameters(), builder.getGraph());
-            firstTick = ancestor.lastTick() + 1;
+        List<ScenarioHistory.Ancestor> ancestors =
+                builder.getParameters().getHistory().ancestors();
+        for (int index = 0; index < ancestors.size(); index++) {
+            Parameter model = ancestors.get(index).parameters();
+            if (parent == null || index == ancestors.size() - 1 || !parent.isContinuedBy(model)) {
+                parent = parseStage(parent, firstTick, model, builder.getGraph(), true);
+            }
+            firstTick = ancestors.get(index).lastTick() + 1;
         }
-        return parseStage(parent, firstTick, builder.getParameters(), builder.getGraph());
+        return parseStage(parent, firstTick, builder.getParameters(), builder.getGraph(), false);
     }
 
-    private static Stage parseStage(@Nullable Stage parent, int firstTick, Parameter model, GraphSchema graph) {
+    @SuppressWarnings("ReferenceEquality") // Consecutive ancestors with equal tables share an instance.
+    private boolean isContinuedBy(Parameter next) {
+        return model == next && model.getHistory().version() > ScenarioHistory.FOURTH_VERSION;
+    }
+
+    private static Stage parseStage(
+            @Nullable Stage parent, int firstTick, Parameter model, GraphSchema graph, boolean isAncestor) {
         List<VertexAttribute> attributes = CurrentAge.replaceAge(model, graph);
         Layers layers = Layers.parseLayers(model, graph);
+        // A comparison reads every key, which would hide an unknown one of the scenario itself.
+        List<Disease.Transition> earlierTransitions =
+                isAncestor && parent != null && parent.attributes.equals(attributes) ? parent.disease.transitions() : List.of();
         Disease disease =
                 Parameters.requireExclusiveKey(model, "states", "epihiper").equals("epihiper")
                         ? EpiHiperParser.parseDisease(model.get("epihiper"), layers)
-                        : Disease.parseDisease(model, attributes, layers);
+                        : Disease.parseDisease(model, attributes, layers, earlierTransitions);
         var calendar = Calendar.parseCalendar(model);
         if (parent != null && parent.calendar.dates() != null && !parent.calendar.equals(calendar)) {
             throw model.get("start_date")

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.scenario;
 
+import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,17 +86,22 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         return new StoredHistory(forkVersion, extended);
     }
 
+    /** Consecutive ancestors share their parameters if they have the same nodes, as they do after {@link #readHistory}. */
     ScenarioHistory createView() {
-        return new ScenarioHistory(
-                version,
-                ancestors.stream()
-                        .map(ancestor -> new ScenarioHistory.Ancestor(
-                                ancestor.lastTick,
-                                TrackedParameter.createModelTable(
-                                        Node.Table.createEmpty("").withEntry("model", ancestor.model),
-                                        new ScenarioHistory(ancestor.version, List.of())),
-                                OptionalLong.of(ancestor.seed)))
-                        .toList());
+        var views = new ArrayList<ScenarioHistory.Ancestor>();
+        Ancestor previous = null;
+        for (Ancestor ancestor : ancestors) {
+            Parameter parameters = previous != null
+                            && previous.version == ancestor.version
+                            && previous.model.entries().equals(ancestor.model.entries())
+                    ? views.getLast().parameters()
+                    : TrackedParameter.createModelTable(
+                            Node.Table.createEmpty("").withEntry("model", ancestor.model),
+                            new ScenarioHistory(ancestor.version, List.of()));
+            views.add(new ScenarioHistory.Ancestor(ancestor.lastTick, parameters, OptionalLong.of(ancestor.seed)));
+            previous = ancestor;
+        }
+        return new ScenarioHistory(version, List.copyOf(views));
     }
 
     @SuppressWarnings("ReferenceEquality") // The scenarios of a lineage share their unchanged nodes.
