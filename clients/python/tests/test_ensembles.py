@@ -5,11 +5,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pytest
 
-from cluster_fixtures import REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
-from tickgraph import Cluster, run_sweep
+from cluster_fixtures import ENDEMIC_SCENARIO, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
+from tickgraph import Cluster, InvalidInputError, run_sweep
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "forecast"
 
@@ -50,3 +51,25 @@ def test_forecast_recovers_a_simulated_epidemic(local_cluster: LocalCluster, clu
     totals = forecast.groupby("output_type_id")["value"].sum().tolist()
     assert totals == sorted(set(totals))
     assert totals[3] == pytest.approx(weekly_cases.iloc[5:].sum(), rel=0.25)
+
+
+def test_ensemble_is_advanced_and_resampled(graph_directory: Path, tmp_path: Path) -> None:
+    (tmp_path / "sweep.toml").write_text(
+        f"scenario = '{ENDEMIC_SCENARIO}'\nreplicates = 3\nkeep_states = true\n"
+        "set = { ticks = 10, 'model.seeds.0.fraction' = 0.02 }"
+    )
+    first = run_sweep(tmp_path / "sweep.toml", graph_directory, tmp_path / "first", shows_progress=False)
+    second = first.advance(5, graph_directory, tmp_path / "second", {"model.transitions.1.dwell.mean": 5})
+    samples = pd.DataFrame({"model.transmissions.0.probability": [0.02, 0.02, 0.0]})
+    third = second.resample(np.array([2, 2, 0]), samples).advance(7, graph_directory, tmp_path / "third")
+
+    earlier = second.read_ticks().pivot(index="tick", columns="replicate", values="digest")
+    later = third.read_ticks().pivot(index="tick", columns="sample", values="digest")
+    assert later.head(16).to_numpy().tolist() == earlier[[2, 2, 0]].to_numpy().tolist()
+    assert later.loc[22].nunique() == 3
+    assert third.read_ticks().query("sample == 2 and tick > 16")["new_E"].sum() == 0
+    assert third.read_runs()["member"].tolist() == [2, 2, 0]
+    with pytest.raises(TypeError):
+        second.resample([True, False, True])
+    with pytest.raises(InvalidInputError, match="must differ"):
+        second.advance(1, graph_directory, second.directory)

@@ -1,9 +1,5 @@
 package io.tickgraph.cli.sweep;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import io.tickgraph.engine.scenario.Sweep;
-import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.results.BuildInfo;
 import io.tickgraph.engine.results.PendingFile;
@@ -11,7 +7,9 @@ import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.RunFile;
 import io.tickgraph.engine.results.TicksWriter;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
 import java.io.IOException;
@@ -19,10 +17,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Keeps each run's results in a directory named by the hash of its inputs, so a changed input never reuses a result. */

@@ -30,7 +30,8 @@ record StoredSweep(GraphManifest graph) implements SweepLayout.Reader {
             var variants = new ArrayList<SweepLayout.Variant>();
             for (Sweep.Variant variant : group.variants()) {
                 List<String> directories = runs.get(groups.size()).get(variants.size()).stream()
-                        .map(run -> RunStore.DIRECTORY_NAME + "/" + run.directory().getFileName())
+                        .map(run ->
+                                RunStore.DIRECTORY_NAME + "/" + run.directory().getFileName())
                         .toList();
                 variants.add(new SweepLayout.Variant(variant.name(), variant.gridValues(), directories));
             }
@@ -38,14 +39,20 @@ record StoredSweep(GraphManifest graph) implements SweepLayout.Reader {
         }
         var gridKinds = new LinkedHashMap<String, List<Parameter.Kind>>();
         sweep.gridKinds()
-                .forEach((key, kinds) -> gridKinds.put(key, kinds.stream().sorted().toList()));
+                .forEach((key, kinds) ->
+                        gridKinds.put(key, kinds.stream().sorted().toList()));
         boolean awaitsThreshold = sweep.forkRule().isPresent()
-                && runs.stream().flatMap(List::stream).flatMap(List::stream).anyMatch(run -> run.forkTick()
-                        .isEmpty());
+                && runs.stream()
+                        .flatMap(List::stream)
+                        .flatMap(List::stream)
+                        .anyMatch(run -> run.forkTick().isEmpty());
         manifest.setValue(
                 LAYOUT_KEY,
                 new SweepLayout(
-                        gridKinds, sweep.outputs().pooledKeys().stream().sorted().toList(), awaitsThreshold, groups));
+                        gridKinds,
+                        sweep.outputs().pooledKeys().stream().sorted().toList(),
+                        awaitsThreshold,
+                        groups));
     }
 
     @Override
@@ -54,15 +61,16 @@ record StoredSweep(GraphManifest graph) implements SweepLayout.Reader {
         String advice = "Repeat the command of that sweep.";
         try {
             ManifestFile manifest = ManifestFile.readFile(file, advice)
-                    .orElseThrow(() -> new InvalidInputException(
-                            "continue_from: " + file + " is missing. Expected the output directory of a completed sweep"));
+                    .orElseThrow(() -> new InvalidInputException("continue_from: " + file
+                            + " is missing. Expected the output directory of a completed sweep"));
             manifest.checkReadable(file);
             if (!manifest.getGraphHash().equals(graph.contentHash())) {
-                throw new InvalidInputException("continue_from: the sweep in " + outputDirectory + " ran on another graph");
+                throw new InvalidInputException(
+                        "continue_from: the sweep in " + outputDirectory + " ran on another graph");
             }
             return manifest.findValue(LAYOUT_KEY, SweepLayout.class)
-                    .orElseThrow(() -> new InvalidInputException(
-                            "continue_from: " + file + " is damaged, or release 0.3.0 or an earlier one wrote it. " + advice));
+                    .orElseThrow(() -> new InvalidInputException("continue_from: " + file
+                            + " is damaged, or release 0.3.0 or an earlier one wrote it. " + advice));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -75,12 +83,15 @@ record StoredSweep(GraphManifest graph) implements SweepLayout.Reader {
                     ? RunFile.findAlteration(runDirectory, true)
                     : Optional.of(runDirectory.resolve(ManifestFile.FILE_NAME) + " is missing");
             if (damage.isPresent()) {
-                throw new InvalidInputException("continue_from: " + damage.get() + ". Repeat the command of that sweep.");
+                throw new InvalidInputException(
+                        "continue_from: " + damage.get() + ". Repeat the command of that sweep.");
             }
             Provenance provenance = StoredResults.readDirectory(runDirectory).readProvenance(graph);
             return new Sweep.EarlierRun(
                     provenance.scenario(),
-                    provenance.mapScenariosByFirstTick().headMap(provenance.scenario().getFinalTick(), true));
+                    provenance
+                            .mapScenariosByFirstTick()
+                            .headMap(provenance.scenario().getFinalTick(), true));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

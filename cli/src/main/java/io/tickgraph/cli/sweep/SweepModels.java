@@ -1,6 +1,5 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.scenario.AncestorChecks;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.api.Counter;
@@ -11,6 +10,7 @@ import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.scenario.AncestorChecks;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
@@ -48,7 +48,12 @@ final class SweepModels {
 
     private record VariantKey(String parentJson, String variantJson, String earlierJson) {
         VariantKey(Sweep.Group group, Sweep.Variant variant) {
-            this(group.parent().toJson(), variant.scenario().toJson(), variant.findEarlierRun(0).map(run -> run.getParent().toJson()).orElse(""));
+            this(
+                    group.parent().toJson(),
+                    variant.scenario().toJson(),
+                    variant.findEarlierRun(0)
+                            .map(run -> run.getParent().toJson())
+                            .orElse(""));
         }
     }
 
@@ -260,14 +265,18 @@ final class SweepModels {
         ModelDefinition parent = configureModel(earlier.getParent());
         model.checkForkOf(parent);
         if (AncestorChecks.isRequired(model, parent)) {
-            earlier.lineage().values().forEach(ancestor -> AncestorChecks.checkAncestor(model, parent, configureModel(ancestor)));
+            earlier.lineage()
+                    .values()
+                    .forEach(ancestor -> AncestorChecks.checkAncestor(model, parent, configureModel(ancestor)));
         }
         if (!model.counterTables().isEmpty()) {
-            List<CounterTable> firstTables = configureModel(earlier.lineage().firstEntry().getValue()).counterTables();
+            List<CounterTable> firstTables =
+                    configureModel(earlier.lineage().firstEntry().getValue()).counterTables();
             for (CounterTable table : model.counterTables()) {
                 if (firstTables.stream().noneMatch(first -> first.name().equals(table.name()))) {
-                    throw new InvalidInputException("with 'continue_from', the counter table '" + table.name()
-                            + "' must exist from tick 0. Define it in the base scenario of the first sweep, or remove it in [set]");
+                    throw new InvalidInputException(
+                            "with 'continue_from', the counter table '" + table.name()
+                                    + "' must exist from tick 0. Define it in the base scenario of the first sweep, or remove it in [set]");
                 }
             }
         }

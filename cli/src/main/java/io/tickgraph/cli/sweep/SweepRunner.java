@@ -23,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -99,7 +98,8 @@ public final class SweepRunner {
     }
 
     private void checkStateKeys(Sweep sweep, Path outputDirectory) throws IOException {
-        if (cluster.isSpecified() && (sweep.keepsStates() || sweep.earlierDirectory().isPresent())) {
+        if (cluster.isSpecified()
+                && (sweep.keepsStates() || sweep.earlierDirectory().isPresent())) {
             throw new InvalidInputException("'keep_states' and 'continue_from' require a sweep without a cluster."
                     + " On a cluster, continue a run with 'tickgraph fork'");
         }
@@ -119,7 +119,11 @@ public final class SweepRunner {
             ProgressBar progressBar,
             Path outputDirectory)
             throws IOException {
-        try (var states = new StateStore(outputDirectory, models.getGraph().contentHash(), sweep.keepsStates(), sweep.earlierDirectory());
+        try (var states = new StateStore(
+                        outputDirectory,
+                        models.getGraph().contentHash(),
+                        sweep.keepsStates(),
+                        sweep.earlierDirectory());
                 var backend = new LocalBackend(
                         new ShardedEngine()::createProgram,
                         graphDirectory,

@@ -172,7 +172,8 @@ final class SweepScheduler {
                         .map(earlier -> store.createContinuation(scenario, earlier, source))
                         .orElseGet(() -> store.createTask(
                                 forkPoint
-                                        .map(point -> scenario.asForkOf(point.parent().scenario(), point.tick()))
+                                        .map(point ->
+                                                scenario.asForkOf(point.parent().scenario(), point.tick()))
                                         .orElse(scenario),
                                 forkPoint,
                                 source));

@@ -24,11 +24,14 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -144,6 +147,31 @@ class MiscalculatedSweepTest {
     }
 
     @Test
+    void forkStartsFromTheStatesOfItsParent(@TempDir Path output) throws IOException {
+        var programs = new FaultyPrograms(Fault.WRONG_DIGEST, _ -> false);
+
+        assertEquals(computeExpectedResults(9), executeRun(programs, List.of(), 9, output, _ -> {}));
+        assertEquals(2, programs.executionCount.get(), "the executions of a shared tick");
+    }
+
+    @Test
+    void forkDiscardsAWrongStateWithAValidChecksum(@TempDir Path output, @TempDir Path otherOutput) throws IOException {
+        var programs = new FaultyPrograms(Fault.WRONG_DIGEST, _ -> false);
+        Path otherState = otherOutput.resolve("other.state");
+        var _ = executeRun(programs, List.of("seed=5"), 9, otherOutput, state -> Files.copy(state, otherState));
+
+        String results = executeRun(
+                programs,
+                List.of(),
+                9,
+                output,
+                state -> Files.copy(otherState, state, StandardCopyOption.REPLACE_EXISTING));
+
+        assertEquals(computeExpectedResults(9), results);
+        assertEquals(6, programs.executionCount.get());
+    }
+
+    @Test
     void childJvmRevealsAMiscalculation(@TempDir Path output) throws IOException {
         var programs = new FaultyPrograms(Fault.LOST_ROWS, execution -> execution == 1);
 
@@ -184,6 +212,17 @@ class MiscalculatedSweepTest {
     private static String executeRun(
             LocalExecution.ProgramFactory programs, List<String> overrides, int forkTick, Path output)
             throws IOException {
+        return executeRun(programs, overrides, forkTick, output, null);
+    }
+
+    /** With {@code stateListener}, the parent is executed first, and that receives the state of its first execution. */
+    private static String executeRun(
+            LocalExecution.ProgramFactory programs,
+            List<String> overrides,
+            int forkTick,
+            Path output,
+            @Nullable IOConsumer<Path> stateListener)
+            throws IOException {
         Path graphDirectory = directory.resolve("graph");
         GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
         Sweep sweep = SweepFile.readSweep(directory.resolve("sweep.toml"));
@@ -201,6 +240,13 @@ class MiscalculatedSweepTest {
         try (var states = new StateStore(output, graph.contentHash(), false, Optional.empty());
                 var backend = new LocalBackend(
                         programs, graphDirectory, output.resolve("merged"), states, models, RunLabels.NONE, 1, 1)) {
+            if (stateListener != null) {
+                backend.executeRun(
+                        task.forkPoint().orElseThrow().parent().withForkCondition(totals -> totals.tick() == forkTick));
+                try (var files = Files.newDirectoryStream(output.resolve("runs/.states"), "*-1.state")) {
+                    stateListener.accept(files.iterator().next());
+                }
+            }
             backend.executeRun(task);
         }
         return Files.readString(task.directory().resolve("ticks.csv"))

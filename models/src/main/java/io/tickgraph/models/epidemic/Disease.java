@@ -1,12 +1,12 @@
 package io.tickgraph.models.epidemic;
 
-import java.util.Optional;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a disease, independent of the format that it was read from. States are indexes. */
@@ -57,7 +57,8 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
                     Optional.of(transitions.size())
                             .filter(index -> index < earlierTransitions.size())
                             .map(earlierTransitions::get)
-                            .filter(earlier -> Parameters.areEqual(entry.get("dwell"), earlier.source().get("dwell")))
+                            .filter(earlier -> Parameters.areEqual(
+                                    entry.get("dwell"), earlier.source().get("dwell")))
                             .map(Transition::dwell)
                             .orElseGet(() -> DwellTime.parseDwell(entry.get("dwell"), attributes)),
                     entry));

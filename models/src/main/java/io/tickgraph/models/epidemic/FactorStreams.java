@@ -1,12 +1,12 @@
 package io.tickgraph.models.epidemic;
 
-import java.util.List;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.ScenarioHistory;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

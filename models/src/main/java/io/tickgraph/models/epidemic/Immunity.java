@@ -52,14 +52,17 @@ record Immunity(
 
     /** Returns the names of the variants, and of the vaccines of all stages. */
     static List<String> listSources(Stage stage) {
-        List<String> vaccines = stage.computeInherited(Immunity.class, List.of(), (ancestor, earlier) -> Stream.concat(
-                        earlier.stream(),
-                        InterventionEntry.listEntries(ancestor, "vaccination").stream()
-                                .map(entry -> entry.table().get("vaccine"))
-                                .filter(Parameter::isPresent)
-                                .map(Parameter::asString))
-                .distinct()
-                .toList());
+        List<String> vaccines = stage.computeInherited(
+                Immunity.class,
+                List.of(),
+                (ancestor, earlier) -> Stream.concat(
+                                earlier.stream(),
+                                InterventionEntry.listEntries(ancestor, "vaccination").stream()
+                                        .map(entry -> entry.table().get("vaccine"))
+                                        .filter(Parameter::isPresent)
+                                        .map(Parameter::asString))
+                        .distinct()
+                        .toList());
         return Stream.concat(Variants.parseNames(stage).stream(), vaccines.stream())
                 .distinct()
                 .toList();

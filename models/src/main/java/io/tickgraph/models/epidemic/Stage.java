@@ -1,17 +1,17 @@
 package io.tickgraph.models.epidemic;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.function.BiFunction;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.VertexAttribute;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,9 @@ record Stage(
         Layers layers = Layers.parseLayers(model, graph);
         // A comparison reads every key, which would hide an unknown one of the scenario itself.
         List<Disease.Transition> earlierTransitions =
-                isAncestor && parent != null && parent.attributes.equals(attributes) ? parent.disease.transitions() : List.of();
+                isAncestor && parent != null && parent.attributes.equals(attributes)
+                        ? parent.disease.transitions()
+                        : List.of();
         Disease disease =
                 Parameters.requireExclusiveKey(model, "states", "epihiper").equals("epihiper")
                         ? EpiHiperParser.parseDisease(model.get("epihiper"), layers)

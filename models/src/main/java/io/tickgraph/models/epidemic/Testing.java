@@ -41,8 +41,8 @@ record Testing(
         return stage.computeInherited(
                 Testing.class,
                 false,
-                (ancestor, wasUsed) ->
-                        wasUsed || !InterventionEntry.listEntries(ancestor, "testing").isEmpty());
+                (ancestor, wasUsed) -> wasUsed
+                        || !InterventionEntry.listEntries(ancestor, "testing").isEmpty());
     }
 
     /** Returns null without testing. For an ancestor, it declares only the fields. */

@@ -1,8 +1,8 @@
 package io.tickgraph.engine.results;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import static io.tickgraph.engine.results.JsonFiles.MAPPER;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.api.InvalidInputException;

@@ -57,8 +57,8 @@ public record StoredResults(Path directory, ManifestFile manifest, List<String> 
         NavigableMap<Integer, Scenario> scenarios = manifest.parseLineage();
         var jarsByName = new HashMap<String, byte[]>();
         scenarios.replaceAll((_, scenario) -> ResultDirectory.findJarFileName(scenario)
-                .map(name -> scenario.withModelJar(
-                        jarsByName.computeIfAbsent(name, _ -> attachJar(scenario, name).getModelJar())))
+                .map(name -> scenario.withModelJar(jarsByName.computeIfAbsent(
+                        name, _ -> attachJar(scenario, name).getModelJar())))
                 .orElse(scenario));
         return Provenance.createForLineage(graph, scenarios);
     }

@@ -1,10 +1,10 @@
 package io.tickgraph.engine.scenario;
 
-import java.nio.file.Path;
-import java.util.NavigableMap;
 import io.tickgraph.api.Parameter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 
@@ -38,13 +38,16 @@ public record Sweep(
      *
      * @param earlierRuns in a continuation, the run that each replicate continues, or one for all
      */
-    public record Variant(String name, Map<String, String> gridValues, Scenario scenario, List<EarlierRun> earlierRuns) {
+    public record Variant(
+            String name, Map<String, String> gridValues, Scenario scenario, List<EarlierRun> earlierRuns) {
         public Variant(String name, Map<String, String> gridValues, Scenario scenario) {
             this(name, gridValues, scenario, List.of());
         }
 
         public Optional<EarlierRun> findEarlierRun(int replicate) {
-            return earlierRuns.isEmpty() ? Optional.empty() : Optional.of(earlierRuns.get(replicate % earlierRuns.size()));
+            return earlierRuns.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(earlierRuns.get(replicate % earlierRuns.size()));
         }
     }
 

@@ -68,7 +68,8 @@ final class SweepContinuation {
         List<Parameter> samples = file.readSamples(root.get("samples"));
         if (!samples.isEmpty() && samples.size() != members.size()) {
             throw root.get("samples")
-                    .createError("expected a row for each of the " + members.size() + " members, found " + samples.size());
+                    .createError(
+                            "expected a row for each of the " + members.size() + " members, found " + samples.size());
         }
         var emptySample = new TrackedParameter(Node.Table.createEmpty(""));
         var groups = new ArrayList<Sweep.Group>();
@@ -76,11 +77,16 @@ final class SweepContinuation {
             Parameter member = members.get(index);
             Sweep.EarlierRun run = readRun(directories.get(member.asIntIn(0, directories.size() - 1)));
             Parameter sample = samples.isEmpty() ? emptySample : samples.get(index);
-            Map<String, Parameter> labels = file.labelSample(index, Map.of(MEMBER_COLUMN, member), sample, root.get("pool_samples").asBooleanOr(true));
+            Map<String, Parameter> labels = file.labelSample(
+                    index,
+                    Map.of(MEMBER_COLUMN, member),
+                    sample,
+                    root.get("pool_samples").asBooleanOr(true));
             Scenario scenario = file.applySample(replaceSeed(extendScenario(run), run, index), sample);
             for (SweepFile.GridPoint point : file.expandSampleGrid(scenario, labels, root.get("grid"))) {
                 List<Sweep.Variant> variants = file.parseVariants(root.get("scenarios"), point).stream()
-                        .map(variant -> new Sweep.Variant(variant.name(), variant.gridValues(), variant.scenario(), List.of(run)))
+                        .map(variant -> new Sweep.Variant(
+                                variant.name(), variant.gridValues(), variant.scenario(), List.of(run)))
                         .toList();
                 groups.add(new Sweep.Group(point.formatLabels(), point.scenario(), 0, variants));
             }
@@ -122,7 +128,8 @@ final class SweepContinuation {
             for (SweepFile.GridPoint point : file.expandSampleGrid(scenario, Map.of(), root.get("grid"))) {
                 for (Sweep.Variant added : file.parseVariants(root.get("scenarios"), point)) {
                     variantsByLabels
-                            .computeIfAbsent(joinLabels(earlier.gridValues(), point.formatLabels()), _ -> new ArrayList<>())
+                            .computeIfAbsent(
+                                    joinLabels(earlier.gridValues(), point.formatLabels()), _ -> new ArrayList<>())
                             .add(new Sweep.Variant(
                                     root.get("scenarios").asList().isEmpty() ? variant.name() : added.name(),
                                     joinLabels(variant.gridValues(), added.gridValues()),
@@ -132,7 +139,8 @@ final class SweepContinuation {
             }
         }
         return variantsByLabels.entrySet().stream()
-                .map(entry -> new Sweep.Group(entry.getKey(), entry.getValue().getFirst().scenario(), 0, entry.getValue()))
+                .map(entry -> new Sweep.Group(
+                        entry.getKey(), entry.getValue().getFirst().scenario(), 0, entry.getValue()))
                 .toList();
     }
 

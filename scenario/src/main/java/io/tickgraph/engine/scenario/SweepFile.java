@@ -1,12 +1,12 @@
 package io.tickgraph.engine.scenario;
 
-import java.util.Collection;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import java.math.BigDecimal;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -94,9 +94,14 @@ public final class SweepFile {
     }
 
     private Sweep parseContinuation(TrackedParameter root, SweepContinuation continuation) {
-        int replicateCount = continuation.selectReplicateCount(root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1));
+        int replicateCount =
+                continuation.selectReplicateCount(root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1));
         return createSweep(
-                root, replicateCount, Optional.empty(), continuation.expandGroups(), Optional.of(continuation.getDirectory()));
+                root,
+                replicateCount,
+                Optional.empty(),
+                continuation.expandGroups(),
+                Optional.of(continuation.getDirectory()));
     }
 
     private Sweep createSweep(
@@ -113,8 +118,15 @@ public final class SweepFile {
                         .filter(Parameter::isPresent)
                         .map(hub -> HubSettings.parseSettings(
                                 hub, groups.getFirst().variants().size())));
-        var sweep =
-                new Sweep(replicateCount, forkRule, groups, listNames(root.get("report_counters")), gridKinds, outputs, root.get("keep_states").asBooleanOr(false), earlierDirectory);
+        var sweep = new Sweep(
+                replicateCount,
+                forkRule,
+                groups,
+                listNames(root.get("report_counters")),
+                gridKinds,
+                outputs,
+                root.get("keep_states").asBooleanOr(false),
+                earlierDirectory);
         root.checkAllKeysRead((_, _) -> false);
         return sweep;
     }
@@ -215,7 +227,8 @@ public final class SweepFile {
     }
 
     /** Declares and returns the columns of a sample: its index, {@code otherValues}, and the keys that it sets. */
-    Map<String, Parameter> labelSample(int index, Map<String, Parameter> otherValues, Parameter sample, boolean isPooled) {
+    Map<String, Parameter> labelSample(
+            int index, Map<String, Parameter> otherValues, Parameter sample, boolean isPooled) {
         var labels = new LinkedHashMap<String, Parameter>();
         labels.put(SAMPLE_COLUMN, new TrackedParameter(new Node.Scalar((long) index, "")));
         labels.putAll(otherValues);

@@ -53,7 +53,8 @@ record ModelValidator(
             listRequiredIds(parent).forEach(requiredIds::remove);
             Stream<Scenario> earlierScenarios = ancestorJsons.stream().skip(1).map(Scenario::parseJson);
             if (!Lineages.isListed(Lineages.countAncestors(scenario)) && AncestorChecks.isRequired(model, parent)) {
-                earlierScenarios = Lineages.deriveLineage(parentScenario).reversed().values().stream().skip(1);
+                earlierScenarios = Lineages.deriveLineage(parentScenario).reversed().values().stream()
+                        .skip(1);
             }
             earlierScenarios.forEach(ancestor -> AncestorChecks.checkAncestor(
                     model, parent, ModelLoader.loadModel(ancestor, manifest, getJar(ancestor))));
