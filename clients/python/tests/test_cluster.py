@@ -291,7 +291,8 @@ def test_sweep_is_equal_with_and_without_a_cluster(cluster: Cluster, graph_direc
     local = run_sweep(sweep_file, graph_directory, tmp_path / "local")
     remote = run_sweep(sweep_file, graph_directory, tmp_path / "remote", cluster=cluster)
 
-    assert sum(run.request_id.startswith("sweep-") for run in cluster.list_runs()) == 2
+    last_digests = [cluster.get_run(run_id).read_ticks()["digest"].iloc[-1] for run_id in remote.read_run_ids().run_id]
+    assert last_digests == local.read_ticks().query("tick == 9")["digest"].tolist()
     assert local.read_ticks()["scenario"].tolist() == ["None"] * 20
     assert local.read_runs()["seed"].tolist() == [42, 43]
     pd.testing.assert_frame_equal(local.read_ticks(), remote.read_ticks())

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A graph directory with all shards in memory. Thread-safe; its shards are valid until it is closed. */
@@ -21,14 +22,20 @@ public final class Graph implements AutoCloseable {
     private final List<VerifiedFile> idFiles;
     private final IdDictionary idDictionary;
 
-    private Graph(Path directory, GraphManifest manifest, VerifiedFile.Access access, Arena arena) throws IOException {
+    private Graph(
+            GraphManifest manifest,
+            IntFunction<Path> shardPaths,
+            IntFunction<Path> idPaths,
+            VerifiedFile.Access access,
+            Arena arena)
+            throws IOException {
         this.arena = arena;
         this.manifest = manifest;
         record OpenedShard(VerifiedFile file, GraphShard shard) {}
         List<OpenedShard> opened =
                 ShardTasks.mapShards(manifest.shardCount(), Runtime.getRuntime().availableProcessors(), shard -> {
                     VerifiedFile file = VerifiedFile.open(
-                            GraphDirectory.getShardPath(directory, shard),
+                            shardPaths.apply(shard),
                             manifest.shards().get(shard).sha256(),
                             access,
                             arena);
@@ -36,8 +43,7 @@ public final class Graph implements AutoCloseable {
                 });
         shardFiles = opened.stream().map(OpenedShard::file).toList();
         shards = opened.stream().map(OpenedShard::shard).toList();
-        idFiles = IdDictionary.verifyFiles(
-                manifest, index -> GraphDirectory.getIdFilePath(directory, index), access, arena);
+        idFiles = IdDictionary.verifyFiles(manifest, idPaths, access, arena);
         idDictionary = IdDictionary.of(manifest, idFiles);
     }
 
@@ -73,6 +79,18 @@ public final class Graph implements AutoCloseable {
         return copyFiles(directory, manifest);
     }
 
+    /** Like {@link #load}, for files outside a graph directory. */
+    public static Graph loadFiles(GraphManifest manifest, IntFunction<Path> shardPaths, IntFunction<Path> idPaths)
+            throws IOException {
+        Arena arena = Arena.ofShared();
+        try {
+            return new Graph(manifest, shardPaths, idPaths, VerifiedFile::copyContent, arena);
+        } catch (IOException | RuntimeException exception) {
+            arena.close();
+            throw exception;
+        }
+    }
+
     private static Graph copyFiles(Path directory, GraphManifest manifest) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -88,7 +106,12 @@ public final class Graph implements AutoCloseable {
     private static Graph openFiles(Path directory, GraphManifest manifest, VerifiedFile.Access access) {
         Arena arena = Arena.ofShared();
         try {
-            return new Graph(directory, manifest, access, arena);
+            return new Graph(
+                    manifest,
+                    shard -> GraphDirectory.getShardPath(directory, shard),
+                    index -> GraphDirectory.getIdFilePath(directory, index),
+                    access,
+                    arena);
         } catch (IOException exception) {
             arena.close();
             throw new InvalidInputException("Cannot read graph " + directory + ": " + exception, exception);

@@ -41,6 +41,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     final Map<String, String> lastExecutorErrorByWorker = new HashMap<>();
 
+    WorkerListener workerListener = (_, _, _) -> {};
     int minRelayWorkerCount;
 
     int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
@@ -51,6 +52,11 @@ final class SimulatedCluster implements AutoCloseable {
     private final Map<String, Host> hosts = new TreeMap<>();
     private final UpgradedEngine upgradedEngine = new UpgradedEngine(new ShardedEngine());
     final TrackingEngine engine;
+
+    /** Called for each start of a worker, before its first event. */
+    interface WorkerListener {
+        void handleWorker(Host host, SimulatedProcess process, Worker worker);
+    }
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;
@@ -137,25 +143,25 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Adds a worker, which is not started. */
     Host addWorker(String machine, long memoryBytes) {
-        return addHost(
-                workers,
-                "worker-" + workers.size(),
-                machine,
-                (host, process) -> new Worker(
-                        process,
-                        host.disk,
-                        engine.bindToMachine(machine),
-                        new WorkerSettings(
-                                process.identity,
-                                CLUSTER_ID,
-                                listCoordinatorAddresses(),
-                                2,
-                                memoryBytes,
-                                memoryBytes,
-                                host.heapBytes,
-                                checkpointBytesPerSecond,
-                                minRelayWorkerCount,
-                                true)));
+        return addHost(workers, "worker-" + workers.size(), machine, (host, process) -> {
+            var worker = new Worker(
+                    process,
+                    host.disk,
+                    engine.bindToMachine(machine),
+                    new WorkerSettings(
+                            process.identity,
+                            CLUSTER_ID,
+                            listCoordinatorAddresses(),
+                            2,
+                            memoryBytes,
+                            memoryBytes,
+                            host.heapBytes,
+                            checkpointBytesPerSecond,
+                            minRelayWorkerCount,
+                            true));
+            workerListener.handleWorker(host, process, worker);
+            return worker;
+        });
     }
 
     /** Kills all processes, and installs a release with the next format version. Returns the hosts that were running. */

@@ -74,7 +74,7 @@ public final class ClusterClient implements RunSource, AutoCloseable {
     /** The JDK gives "?" for a user id without an account, as in many containers. */
     public static final String LOGIN_NAME = System.getProperty("user.name");
 
-    private static final String USER_PARAMETER = "user=" + encodeSegment(LOGIN_NAME);
+    static final String USER_PARAMETER = "user=" + encodeSegment(LOGIN_NAME);
     private static final String RUNS_PATH = "/api/v1/runs";
     private static final String GRAPHS_PATH = "/api/v1/graphs";
     private static final String TOKENS_PATH = "/api/v1/tokens";
@@ -516,14 +516,14 @@ public final class ClusterClient implements RunSource, AutoCloseable {
     }
 
     /** Sends a change with the current commit-log sequence, so that an abandoned attempt cannot undo a later change. */
-    private byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
+    byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
         return session.executeCall(endpoint -> {
             Readiness readiness = Endpoint.parseJson(endpoint.sendRequest("GET", "/health/ready"), Readiness.class);
             return endpoint.sendRequest(method, appendParameter(path, "sequence=" + readiness.sequence()), body);
         });
     }
 
-    private <T> T getJson(String path, Class<T> type) throws IOException {
+    <T> T getJson(String path, Class<T> type) throws IOException {
         return Endpoint.parseJson(sendRequest("GET", path), type);
     }
 

@@ -2,9 +2,11 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.SweepClient;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.api.SweepStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,13 +49,16 @@ public final class ControlCommands {
     }
 
     /** {@code tickgraph priority}. */
-    @Command(name = "priority", description = "Change the priority of a run.")
+    @Command(name = "priority", description = "Change the priority of a run or a sweep.")
     public static final class SetPriority extends ExistingRunCommand {
         @Parameters(index = "1", paramLabel = "LEVEL", description = "low, normal or high.")
         private String level;
 
         @Override
         int executeCommand(ClusterClient client) throws IOException {
+            if (isSweep(client, runId)) {
+                return reportState(new SweepClient(client).setPriority(runId, Priority.parseName(level)));
+            }
             RunStatus status = client.setPriority(runId, Priority.parseName(level));
             System.err.println("Run " + runId + " has priority " + status.priority());
             return reportState(status);
@@ -61,25 +66,42 @@ public final class ControlCommands {
     }
 
     /** {@code tickgraph cancel}. */
-    @Command(name = "cancel", description = "End a run and keep its committed ticks.")
+    @Command(name = "cancel", description = "End a run and keep its committed ticks, or a sweep and keep its results.")
     public static final class Cancel extends ExistingRunCommand {
         @Override
         int executeCommand(ClusterClient client) throws IOException {
-            return reportState(client.cancelRun(runId));
+            return isSweep(client, runId)
+                    ? reportState(new SweepClient(client).cancelSweep(runId))
+                    : reportState(client.cancelRun(runId));
         }
     }
 
     /** {@code tickgraph delete}. */
     @Command(
             name = "delete",
-            description = "Delete a run and its results from the cluster. Its forks are not affected.")
+            description = "Delete a run or a sweep, and its results, from the cluster. Its forks are not affected.")
     public static final class Delete extends ExistingRunCommand {
         @Override
         int executeCommand(ClusterClient client) throws IOException {
-            client.deleteRun(runId);
-            System.err.println("Run " + runId + " is deleted");
+            if (isSweep(client, runId)) {
+                new SweepClient(client).deleteSweep(runId);
+                System.err.println("Sweep " + runId + " is deleted");
+            } else {
+                client.deleteRun(runId);
+                System.err.println("Run " + runId + " is deleted");
+            }
             return ExitCode.OK;
         }
+    }
+
+    private static boolean isSweep(ClusterClient client, long id) throws IOException {
+        return new SweepClient(client).listSweeps().stream().anyMatch(sweep -> sweep.sweepId() == id);
+    }
+
+    private static int reportState(SweepStatus sweep) {
+        System.err.println("Sweep " + sweep.sweepId() + " has priority " + sweep.priority() + " and is " + sweep.state()
+                + ", with " + sweep.completedCount() + " of " + sweep.taskCount() + " results");
+        return ExitCode.OK;
     }
 
     private static int reportState(RunStatus status) {

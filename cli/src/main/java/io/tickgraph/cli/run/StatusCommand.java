@@ -2,6 +2,7 @@ package io.tickgraph.cli.run;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.SweepClient;
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.cli.console.Units;
 import io.tickgraph.protocol.state.Submission;
@@ -11,6 +12,7 @@ import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
+import io.tickgraph.server.api.SweepStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -36,10 +38,12 @@ public final class StatusCommand extends ClientCommand {
     int executeCommand(ClusterClient client) throws IOException {
         if (runId == null && printsJson) {
             ObjectNode cluster = ApiJson.MAPPER.valueToTree(client.getClusterStatus());
-            printJson(cluster.putPOJO("runs", client.listRuns()));
+            printJson(
+                    cluster.putPOJO("runs", client.listRuns()).putPOJO("sweeps", new SweepClient(client).listSweeps()));
         } else if (runId == null) {
             printCluster(client.getClusterStatus());
             printRuns(client.listRuns());
+            printSweeps(new SweepClient(client).listSweeps());
         } else if (printsJson) {
             printJson(client.getRun(runId));
         } else {
@@ -91,6 +95,24 @@ public final class StatusCommand extends ClientCommand {
                 run.submittedAt(),
                 run.reason()));
         System.out.println(runs.isEmpty() ? "No runs" : table);
+    }
+
+    private static void printSweeps(List<SweepStatus> sweeps) {
+        var table =
+                new TextTable("SWEEP", "NAME", "OWNER", "PRIORITY", "STATE", "TASKS", "GRAPH", "SUBMITTED", "REASON");
+        sweeps.forEach(sweep -> table.addRow(
+                sweep.sweepId(),
+                sweep.name(),
+                sweep.owner(),
+                sweep.priority(),
+                sweep.state(),
+                sweep.completedCount() + "/" + sweep.taskCount(),
+                StoredGraphCommands.abbreviateId(sweep.graphId()),
+                sweep.submittedAt(),
+                sweep.reason()));
+        if (!sweeps.isEmpty()) {
+            System.out.println("\n" + table);
+        }
     }
 
     private static void printRun(RunStatus run, List<ShardStatus> shards, TickTimings timings) {

@@ -4,6 +4,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.client.NotFoundException;
 import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.SweepClient;
 import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.RunWatcher;
 import io.tickgraph.protocol.state.RunLabels;
@@ -11,6 +12,7 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.api.SweepStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ final class ClusterBackend implements RunBackend {
     private final int parallelism;
     private final String graphId;
     private final IORunnable graphUpload;
-    private final IOConsumer<RunStatus> submissionListener;
+    private final IOConsumer<String> submissionListener;
     private final RunLabels labels;
     private final String requestIdPrefix;
 
@@ -50,12 +52,12 @@ final class ClusterBackend implements RunBackend {
     /** The runs that existed then. A fork among them does not need its parent, which may have been deleted. */
     private final Map<String, Long> earlierRunIdsByRequestId;
 
-    /** {@code graphUpload} uploads the graph again if the cluster lacks it. {@code submissionListener} receives each submitted run that is not a fork. */
+    /** {@code graphUpload} uploads the graph again if the cluster lacks it. {@code submissionListener} receives the {@code submitted_at} of each run that is not a fork. */
     ClusterBackend(
             ClusterClient client,
             String graphId,
             IORunnable graphUpload,
-            IOConsumer<RunStatus> submissionListener,
+            IOConsumer<String> submissionListener,
             String sweepId,
             RunLabels labels,
             Consumer<String> messageListener,
@@ -119,23 +121,41 @@ final class ClusterBackend implements RunBackend {
 
     @Override
     public Map<String, String> findSuspectTasks() throws IOException {
-        return mapLatestAttempts(RunStatus::hasSuspectTicks, RunWatcher::formatState);
+        return findSuspectTasks(_ -> true);
+    }
+
+    Map<String, String> findSuspectTasks(Predicate<RunStatus> isCurrent) throws IOException {
+        return mapLatestAttempts(isCurrent.and(RunStatus::hasSuspectTicks), RunWatcher::formatState);
+    }
+
+    /** Returns the start of the request ids of everything that is submitted for this output directory. */
+    String getRequestIdPrefix() {
+        return requestIdPrefix;
+    }
+
+    String parseHash(String requestId) {
+        return requestId.substring(requestIdPrefix.length()).split("-", 2)[0];
     }
 
     private <T> Map<String, T> mapLatestAttempts(Predicate<RunStatus> isSelected, Function<RunStatus, T> mapper)
             throws IOException {
         var latestAttempts = new TreeMap<String, RunStatus>();
         for (RunStatus run : listOwnRuns()) {
-            latestAttempts.put(
-                    run.requestId().substring(requestIdPrefix.length()).split("-", 2)[0], run);
+            latestAttempts.put(parseHash(run.requestId()), run);
         }
         return latestAttempts.entrySet().stream()
                 .filter(entry -> isSelected.test(entry.getValue()))
                 .collect(Collectors.toMap(Map.Entry::getKey, entry -> mapper.apply(entry.getValue())));
     }
 
-    /** Deletes every run that was submitted for this output directory. */
+    /** Deletes every task and run that was submitted for this output directory. */
     void deleteRuns() throws IOException {
+        var sweeps = new SweepClient(client);
+        for (SweepStatus sweep : sweeps.listSweeps()) {
+            if (sweep.requestId().startsWith(requestIdPrefix)) {
+                sweeps.deleteSweep(sweep.sweepId());
+            }
+        }
         for (RunStatus run : listOwnRuns()) {
             client.expectSubmission(run.runId(), run.submittedAt());
             client.deleteRun(run.runId());
@@ -157,7 +177,7 @@ final class ClusterBackend implements RunBackend {
         }
     }
 
-    private List<RunStatus> listOwnRuns() throws IOException {
+    List<RunStatus> listOwnRuns() throws IOException {
         return client.listRuns().stream()
                 .filter(run -> run.requestId().startsWith(requestIdPrefix))
                 .toList();
@@ -194,7 +214,7 @@ final class ClusterBackend implements RunBackend {
                 restoreGraph();
                 run = submission.get();
             }
-            submissionListener.accept(run);
+            submissionListener.accept(run.submittedAt());
             return run.runId();
         }
         Long earlierRunId = earlierRunIdsByRequestId.get(requestId);
@@ -210,7 +230,7 @@ final class ClusterBackend implements RunBackend {
     }
 
     /** Until this sweep has a run, another sweep's {@code --delete-runs} can delete the graph. */
-    private synchronized void restoreGraph() throws IOException {
+    synchronized void restoreGraph() throws IOException {
         if (client.listGraphs().stream().noneMatch(graph -> graph.graphId().equals(graphId))) {
             graphUpload.run();
         }

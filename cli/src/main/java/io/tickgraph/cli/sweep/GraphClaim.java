@@ -1,6 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.SweepClient;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunStatus;
@@ -37,10 +38,10 @@ record GraphClaim(ClusterClient client, String graphId, Path file) {
         Files.writeString(file, uploaded.registrationSequence() + " " + lastRunId);
     }
 
-    /** Records {@code run} if it is the first since the upload. */
-    synchronized void recordRun(RunStatus run) throws IOException {
+    /** Records a run or a sweep if it is the first since the upload. */
+    synchronized void recordSubmission(String submittedAt) throws IOException {
         if (lacksRun()) {
-            Files.writeString(file, " " + run.submittedAt(), StandardOpenOption.APPEND);
+            Files.writeString(file, " " + submittedAt, StandardOpenOption.APPEND);
         }
     }
 
@@ -79,8 +80,12 @@ record GraphClaim(ClusterClient client, String graphId, Path file) {
 
     private boolean hasRun(String submittedAt) throws IOException {
         return client.listRuns().stream()
-                .anyMatch(run ->
-                        run.graphId().equals(graphId) && run.submittedAt().equals(submittedAt));
+                        .anyMatch(run -> run.graphId().equals(graphId)
+                                && run.submittedAt().equals(submittedAt))
+                || new SweepClient(client)
+                        .listSweeps().stream()
+                                .anyMatch(sweep -> sweep.graphId().equals(graphId)
+                                        && sweep.submittedAt().equals(submittedAt));
     }
 
     /** A submission does not register a stored graph again, and the graph of a deleted run is unknown. */

@@ -3,7 +3,6 @@ package io.tickgraph.cli.sweep;
 import com.sun.management.OperatingSystemMXBean;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
-import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.engine.member.MemberWriter;
 import io.tickgraph.engine.results.Provenance;
@@ -15,15 +14,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes runs in this process, on one shared copy of the graph. */
 final class LocalBackend implements RunBackend, AutoCloseable {
-    /** An allowance for sorting output tables. The sort spills to disk above {@code MAX_TABLE_BYTES}. */
-    private static final long TABLE_BYTES_PER_VERTEX = 1 << 10;
-
-    private static final long MAX_TABLE_BYTES = 4L << 30;
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final Graph graph;
@@ -127,12 +121,9 @@ final class LocalBackend implements RunBackend, AutoCloseable {
 
     private static long estimateMemoryBytes(
             LocalExecution.ProgramFactory programs, ModelDefinition model, GraphManifest graph) {
-        ShardProgram program = programs.createProgram(model, graph);
         boolean hasTables =
                 !model.rowTables().isEmpty() || !model.counterTables().isEmpty();
-        return IntStream.range(0, graph.shardCount())
-                        .mapToLong(program::estimateMemoryBytes)
-                        .sum()
-                + (hasTables ? Math.min(MAX_TABLE_BYTES, TABLE_BYTES_PER_VERTEX * graph.vertexCount()) : 0);
+        return MemberMemory.estimateStateBytes(programs, model, graph)
+                + (hasTables ? MemberMemory.estimateTableBytes(graph) : 0);
     }
 }

@@ -2,11 +2,18 @@ package io.tickgraph.cli.sweep;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** Executes the runs of a sweep. All implementations write byte-identical files. */
 interface RunBackend {
     /** Returns the number of runs to execute concurrently. */
     int getParallelism();
+
+    /** Returns the factory of the threads that call {@link #executeRun}. */
+    default ThreadFactory createThreadFactory() {
+        return Executors.defaultThreadFactory();
+    }
 
     /** Blocks until the results are in the task's directory; writes {@code manifest.json} last. Thread-safe and interruptible. */
     void executeRun(RunTask task) throws IOException;

@@ -120,6 +120,13 @@ final class SweepModels {
         return modelsByScenarioJson.values();
     }
 
+    long getMaxScenarioLength() {
+        return modelsByScenarioJson.keySet().stream()
+                .mapToLong(String::length)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the names that the output tables of any run have, in any format. */
     Set<String> listTableFileNames() {
         var allFiles = ResultSelection.selectAll(List.of(OutputFormat.values()));

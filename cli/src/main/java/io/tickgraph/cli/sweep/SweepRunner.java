@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +45,11 @@ public final class SweepRunner {
             names = "--delete-runs",
             description = "Delete the sweep's runs from the cluster once the results are written.")
     private boolean deletesRuns;
+
+    @Option(
+            names = "--separate-runs",
+            description = "On a cluster, submit each member as a run with checkpoints, even if it fits one machine.")
+    private boolean usesSeparateRuns;
 
     @Mixin
     private LabelOptions labels;
@@ -142,18 +148,37 @@ public final class SweepRunner {
             throws IOException {
         try (var client = cluster.openClient()) {
             String graphId = uploadGraph(client, models, store, sweep.countRuns());
-            models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
+            GraphManifest storedGraph = client.getGraphManifest(graphId);
+            models.checkSameGraph(graphDirectory, storedGraph);
             GraphClaim claim = createClaim(client, store, graphId);
             var backend = new ClusterBackend(
                     client,
                     graphId,
                     () -> uploadGraph(client, models, store, sweep.countRuns()),
-                    claim::recordRun,
+                    claim::recordSubmission,
                     store.readSweepId(),
                     labels.parseLabels(),
                     progressBar::printMessage,
                     parallelRunCount);
-            Results results = executeSweep(sweep, models, store, directory, backend, progressBar);
+            OptionalLong taskBytes = usesSeparateRuns || !checkVertexIds(models, store)
+                    ? OptionalLong.empty()
+                    : TaskEligibility.estimateTaskBytes(sweep, models, storedGraph, client.getClusterStatus());
+            Results results;
+            if (taskBytes.isEmpty()) {
+                results = executeSweep(sweep, models, store, directory, backend, progressBar);
+            } else {
+                var settings = new TaskSession.Settings(
+                        backend.getRequestIdPrefix() + graphId,
+                        graphId,
+                        labels.parseLabels(),
+                        taskBytes.getAsLong(),
+                        backend::restoreGraph,
+                        claim::recordSubmission,
+                        progressBar::printMessage);
+                try (var tasks = new TaskBackend(client, backend, models, settings, parallelRunCount)) {
+                    results = executeSweep(sweep, models, store, directory, tasks, progressBar);
+                }
+            }
             if (deletesRuns) {
                 if (graphId.equals(models.getGraph().graphId())) {
                     backend.deleteRuns();
@@ -163,6 +188,20 @@ public final class SweepRunner {
             }
             return results;
         }
+    }
+
+    /** Returns false if only a coordinator can look up the ids that the models name, which it does for a run. */
+    private boolean checkVertexIds(SweepModels models, RunStore store) throws IOException {
+        if (models.getModels().stream()
+                .allMatch(model -> model.requiredVertices().isEmpty())) {
+            return true;
+        }
+        boolean hasShards = GraphDirectory.hasShardFiles(graphDirectory, models.getGraph());
+        if (hasShards) {
+            SweepGraph.openGraph(graphDirectory, store.getScratchDirectory(), models, false)
+                    .close();
+        }
+        return hasShards;
     }
 
     /** Returns the graph id. Concurrent runs use all machines even if each has one shard. */

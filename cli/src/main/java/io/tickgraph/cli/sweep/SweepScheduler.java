@@ -61,9 +61,10 @@ final class SweepScheduler {
     /** Returns the runs, indexed by group, variant and replicate. */
     List<List<List<SweepRun>>> executeRuns() {
         var queue = new LinkedBlockingDeque<Runnable>();
-        int threadCount = backend.getParallelism();
+        int threadCount = Math.min(backend.getParallelism(), runCount);
         try (progressBar;
-                var executor = new ThreadPoolExecutor(threadCount, threadCount, 0, TimeUnit.SECONDS, queue)) {
+                var executor = new ThreadPoolExecutor(
+                        threadCount, threadCount, 0, TimeUnit.SECONDS, queue, backend.createThreadFactory())) {
             executor.prestartAllCoreThreads();
             // Forks precede further parents, so that few saved states exist at a time.
             Executor variantExecutor = sweep.forkRule().isPresent() ? queue::addFirst : executor;

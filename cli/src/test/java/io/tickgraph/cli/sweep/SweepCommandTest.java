@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.cli.client.SweepClient;
 import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.cli.run.InterceptingProxy;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class SweepCommandTest {
@@ -98,6 +101,7 @@ class SweepCommandTest {
         assertFalse(report.contains("<script") || report.contains("NaN"));
 
         try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "separate --cluster cluster --delete-runs --separate-runs");
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(List.of(), cluster.getClient().listRuns());
             assertEquals(List.of(), cluster.getClient().listGraphs());
@@ -117,9 +121,12 @@ class SweepCommandTest {
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(1, cluster.getClient().listGraphs().size());
         }
-        runner.assertSameFiles("local", "remote", SWEEP_FILES);
-        for (String[] run : runs) {
-            runner.assertSameFiles("local/" + run[5], "remote/" + run[5], "manifest.json", "transitions.csv", "rt.csv");
+        for (String remote : List.of("remote/", "separate/")) {
+            runner.assertSameFiles("local", remote, SWEEP_FILES);
+            for (String[] run : runs) {
+                runner.assertSameFiles(
+                        "local/" + run[5], remote + run[5], "manifest.json", "transitions.csv", "rt.csv");
+            }
         }
     }
 
@@ -152,13 +159,14 @@ class SweepCommandTest {
         runner.assertSuccess(COMMAND + "between");
     }
 
-    @Test
-    void uploadsGraphAgainThatIsDeletedBeforeTheFirstSubmission() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"sweeps, --delete-runs", "runs, --delete-runs --separate-runs"})
+    void uploadsGraphAgainThatIsDeletedBeforeTheFirstSubmission(String resource, String options) throws Exception {
         writeSweep("replicates = 2\nset.ticks = 3");
         var isDeleted = new AtomicBoolean();
         try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER);
                 var _ = new InterceptingProxy(directory, request -> {
-                    if (request.equals("POST /api/v1/runs") && !isDeleted.getAndSet(true)) {
+                    if (request.equals("POST /api/v1/" + resource) && !isDeleted.getAndSet(true)) {
                         cluster.getClient()
                                 .deleteGraph(cluster.getClient()
                                         .listGraphs()
@@ -167,7 +175,7 @@ class SweepCommandTest {
                     }
                     return true;
                 })) {
-            runner.assertSuccess(COMMAND + "remote --cluster proxy.json --parallel 1 --delete-runs");
+            runner.assertSuccess(COMMAND + "remote --cluster proxy.json --parallel 1 " + options);
             assertTrue(isDeleted.get());
             assertEquals(List.of(), cluster.getClient().listGraphs());
         }
@@ -244,7 +252,7 @@ class SweepCommandTest {
                 scenarios = [{ name = "closed", set = { "model.interventions.0" = { type = "closure", factor = 0.5 } } }]
                 """);
         try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
-            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --separate-runs");
             RunStatus fork = cluster.getClient().listRuns().getLast();
             cluster.getClient().deleteRun(fork.parentRunId());
             Files.delete(directory
@@ -252,9 +260,65 @@ class SweepCommandTest {
                     .resolve(readRows("remote/runs.csv").getFirst()[4])
                     .resolve("ticks.csv"));
 
-            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --separate-runs");
             assertEquals(List.of(fork), cluster.getClient().listRuns());
         }
+    }
+
+    @Test
+    void forkedTaskBecomesARunWhenItIsNamedAndIsExecutedAgainAfterItsDeletion() throws Exception {
+        writeSweep("""
+                replicates = 2
+                fork = { tick = 5 }
+                set."model.outputs.transitions" = true
+                scenarios = [{ name = "closed", set = { "model.interventions.0" = { type = "closure", factor = 0.5 } } }]
+                """);
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+            assertEquals(List.of(), cluster.getClient().listRuns());
+            String fork = readRows("remote/runs.csv").getFirst()[4];
+            String runId = findRunId(fork);
+
+            runner.assertSuccess("results " + runId + " --output results --cluster cluster");
+            runner.assertSameFiles("remote/" + fork, "results", "manifest.json", "ticks.csv", "transitions.csv");
+            runner.assertSuccess("export " + runId + " --tick 9 --output state.csv --cluster cluster");
+            runner.assertSuccess("delete " + runId + " --cluster cluster");
+            runner.assertFailure(2, "does not exist", "status " + runId + " --cluster cluster");
+
+            Files.delete(directory.resolve("remote").resolve(fork).resolve("ticks.csv"));
+            assertSweepReports("Executed 1 runs", "remote --cluster cluster");
+            assertNotEquals(runId, findRunId(fork));
+            var sweeps = new SweepClient(cluster.getClient());
+            long sweepId = sweeps.listSweeps().getFirst().sweepId();
+            runner.assertSuccess("priority " + sweepId + " low --cluster cluster");
+            assertTrue(runner.assertSuccess("status --cluster cluster").matches("(?s).*low +COMPLETED +5/5.*"));
+            runner.assertSuccess("delete " + sweepId + " --cluster cluster");
+            assertEquals(List.of(), sweeps.listSweeps());
+        }
+    }
+
+    @Test
+    void reportsTheErrorOfATaskAndContinuesWithoutItsScenario() throws Exception {
+        String sweep = """
+                set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
+                fork = { counters = "I", threshold = %d }
+                [[scenarios]]
+                name = "waning"
+                set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
+                """;
+        try (var _ = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            writeSweep(sweep.formatted(1));
+            runner.assertFailure(1, "Scenario 'waning' with seed 7 failed", COMMAND + "remote --cluster cluster");
+            writeSweep(sweep.formatted(200));
+            runner.assertSuccess(COMMAND + "remote --cluster cluster");
+        }
+    }
+
+    private String findRunId(String runDirectory) throws Exception {
+        return readRows("remote/cluster-runs.csv").stream()
+                .filter(row -> row[0].equals(runDirectory))
+                .findFirst()
+                .orElseThrow()[1];
     }
 
     @Test
@@ -421,7 +485,8 @@ class SweepCommandTest {
         writeSweep("set.ticks = 1000000000");
         try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
             for (int expectedRunCount = 1; expectedRunCount <= 2; expectedRunCount++) {
-                CommandRunner.Execution execution = runner.startCommand(COMMAND + "results --cluster cluster");
+                CommandRunner.Execution execution =
+                        runner.startCommand(COMMAND + "results --cluster cluster --separate-runs");
                 while (execution.process().isAlive()
                         && cluster.getClient().listRuns().size() < expectedRunCount) {
                     Thread.sleep(20);
@@ -433,14 +498,14 @@ class SweepCommandTest {
                 assertTrue(execution.readErrors().contains("CANCELLED"), execution.readErrors());
             }
             writeSweep("replicates = 1");
-            runner.assertSuccess(COMMAND + "results --cluster cluster");
+            runner.assertSuccess(COMMAND + "results --cluster cluster --separate-runs");
             Files.delete(
                     directory.resolve("results", readRows("results/runs.csv").getFirst()[4], "manifest.json"));
-            assertSweepReports("Executed 1 runs", "results --cluster cluster");
+            assertSweepReports("Executed 1 runs", "results --cluster cluster --separate-runs");
             Path ticks =
                     directory.resolve("results", readRows("results/runs.csv").getFirst()[4], "ticks.csv");
             Files.writeString(ticks, Files.readString(ticks).replace(",1990,", ",1991,"));
-            assertSweepReports("Executed 1 runs", "results --cluster cluster");
+            assertSweepReports("Executed 1 runs", "results --cluster cluster --separate-runs");
             assertEquals(
                     "[CANCELLED, CANCELLED, COMPLETED]",
                     cluster.getClient().listRuns().stream()

@@ -119,6 +119,18 @@ public final class BlobCatalog implements BlobLocations {
         return blobs.stream().allMatch(blob -> index.countMachines(blob, Holder::isActiveWorker) >= targetCount);
     }
 
+    /** Returns the number of machines on which a replication that succeeds now has confirmed its copies. */
+    public int getTargetMachineCount() {
+        index.refreshLiveness();
+        return index.getTargetMachineCount();
+    }
+
+    /** Returns the number of machines whose live, undrained workers have reported a copy of {@code blob}. */
+    public int countHolderMachines(BlobRef blob) {
+        index.refreshLiveness();
+        return index.countMachines(blob, Holder::isActiveWorker);
+    }
+
     /** Returns whether the process {@code name} is live and has reported its blobs. */
     public boolean hasInventory(String name) {
         index.refreshLiveness();

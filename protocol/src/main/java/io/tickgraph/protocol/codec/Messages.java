@@ -8,6 +8,7 @@ import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.sweep.TaskMessage;
 import io.tickgraph.storage.RecordCodec;
 import java.util.List;
 
@@ -22,7 +23,8 @@ public final class Messages {
                     PeerMessage.class,
                     BlobMessage.class,
                     GenerationMessage.class,
-                    ArchiveMessage.class));
+                    ArchiveMessage.class,
+                    TaskMessage.class));
 
     private Messages() {}
 }

@@ -14,11 +14,14 @@ import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.SnapshotFiles;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.SweepChange;
+import io.tickgraph.protocol.state.SweepRecord;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -87,7 +90,21 @@ final class ArtifactMaintainer {
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
         deleteObsoleteRecomputations(state, nowNanos);
+        state.sweeps().forEach(this::removeLostResults);
         state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
+    }
+
+    private void removeLostResults(SweepRecord sweep) {
+        var lostResults = new TreeMap<Long, BlobRef>();
+        sweep.streamMembers()
+                .forEach(member -> member.getTask()
+                        .result()
+                        .filter(this::isLost)
+                        .ifPresent(blob -> lostResults.put(member.getRunId(), blob)));
+        if (!lostResults.isEmpty()) {
+            services.commitLog()
+                    .propose(new Command.ChangeSweep(new SweepChange.RemoveResults(sweep.id(), lostResults)), _ -> {});
+        }
     }
 
     boolean needsRepair(RunBlobs run) {

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.SnapshotFiles;
+import io.tickgraph.protocol.state.SweepRecord;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,29 +79,34 @@ final class BlobReferences {
         return streamPageBlobs(state).allMatch(runsByPage::containsKey);
     }
 
-    /** Returns the blobs that must survive all workers: graphs, the commit log's blobs, model jars and live runs' backups. */
+    /** Returns the blobs that must survive all workers: graphs, the commit log's blobs, model jars, tasks' inputs and live runs' backups. */
     List<List<BlobRef>> listInputGroups(ClusterState state) {
         Stream<BlobRef> runBlobs =
                 streamRuns(state).flatMap(run -> Stream.concat(run.streamLogBlobs(), run.modelJars().stream()));
+        Stream<BlobRef> taskInputs = state.sweeps().stream()
+                .flatMap(sweep -> sweep.batches().stream())
+                .map(SweepRecord.Batch::blob);
         Stream<List<BlobRef>> backups = state.getLiveRuns().stream()
                 .flatMap(run -> run.artifacts().listBackups().stream())
                 .map(Artifacts.Snapshot::getFiles)
                 .map(manifests::listShards);
         return Stream.concat(
                         Stream.concat(state.graphs().stream().map(GraphRecord::listBlobs), backups),
-                        Stream.concat(streamPageBlobs(state), runBlobs)
+                        Stream.of(streamPageBlobs(state), runBlobs, taskInputs)
+                                .flatMap(blobs -> blobs)
                                 .distinct()
                                 .map(List::of))
                 .toList();
     }
 
-    /** Returns the blobs that can be recomputed: snapshots and output parts. */
+    /** Returns the blobs that can be recomputed: snapshots, output parts and the results of tasks. */
     List<List<BlobRef>> listDerivedGroups(ClusterState state) {
         var groups = new ArrayList<List<BlobRef>>();
         streamRuns(state).forEach(run -> {
             run.snapshots().forEach(snapshot -> groups.add(manifests.listShards(snapshot)));
             groups.add(run.outputParts());
         });
+        state.sweeps().forEach(sweep -> groups.addAll(sweep.listResultGroups()));
         groups.removeIf(List::isEmpty);
         return groups;
     }

@@ -37,6 +37,8 @@ import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.WorkerRegistry;
+import io.tickgraph.protocol.sweep.TaskMessage;
+import io.tickgraph.protocol.sweep.leader.TaskScheduler;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.Disk;
@@ -79,6 +81,7 @@ public final class Coordinator implements Node, ClusterService {
     private final AbandonedReplicas abandonedReplicas;
     private final WorkerRegistrar registrar;
     private final GenerationCoordinator generation;
+    private final TaskScheduler tasks;
     private final Set<String> peerAddresses;
     private final Map<Long, RunCoordinator> runs = new TreeMap<>();
     private long lastHeartbeatNanos;
@@ -112,6 +115,7 @@ public final class Coordinator implements Node, ClusterService {
         abandonedReplicas = new AbandonedReplicas(services);
         registrar = new WorkerRegistrar(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
+        tasks = new TaskScheduler(environment, settings.identity(), directory, catalog, log, this::isActingLeader);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
         peerAddresses.remove(settings.identity().address());
     }
@@ -131,6 +135,7 @@ public final class Coordinator implements Node, ClusterService {
                     log.getLeaderName(), directory.getCoordinatorHeartbeats(), environment.getNanos());
             scheduler.advanceTimers(log.getLocalState());
             scheduleRuns();
+            tasks.scheduleTasks();
         });
         handleState();
     }
@@ -182,6 +187,7 @@ public final class Coordinator implements Node, ClusterService {
                 catalog.handleMessage(senderAddress, blobMessage);
             }
             case GenerationMessage.Status status -> generation.handleStatus(status);
+            case TaskMessage.Status status -> tasks.handleStatus(status);
             case ClusterMessage.WorkerHeartbeat heartbeat -> handleWorkerHeartbeat(heartbeat);
             case ClusterMessage.CoordinatorHeartbeat heartbeat -> {
                 peerAddresses.add(heartbeat.coordinator().address());
@@ -249,6 +255,7 @@ public final class Coordinator implements Node, ClusterService {
         directory.setDrainedWorkerNames(state.drainedWorkerNames());
         List<RunRecord> liveRuns = state.getLiveRuns();
         updateRunCoordinators(state, liveRuns);
+        tasks.scheduleTasks();
         // A submission, admission or retirement is acted on at once; everything else waits for the timer.
         List<Long> runIds = Stream.concat(
                         Stream.of(state.nextRunId()), liveRuns.stream().map(RunRecord::id))

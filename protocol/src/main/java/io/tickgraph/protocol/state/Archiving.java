@@ -6,7 +6,7 @@ import java.util.Optional;
 /** Applies the commands that concern archives; see journal/archives.md. */
 final class Archiving {
     /** Stands for a parent in another cluster. Clients see it as no parent. */
-    private static final long NO_PARENT_RUN_ID = -1;
+    static final long NO_PARENT_RUN_ID = -1;
 
     private Archiving() {}
 

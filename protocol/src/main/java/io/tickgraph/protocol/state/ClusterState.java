@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  *
  * @param sequence the number of commands applied
  * @param fenceSequence the sequence at which every key that is not in {@code fences} counts as fenced
- * @param nextRunId every lower id belongs to a run that exists or was deleted
+ * @param nextRunId every lower id belongs to a run, a sweep or a task that exists or was deleted
  * @param runs ascending by id, including internal runs, but not those in {@code catalog}
  * @param formatVersion the highest format version of the applied commands; version 1 stored 0
  * @param fences the most recently fenced keys, oldest first
@@ -37,7 +37,8 @@ public record ClusterState(
         List<WorkerRecord> workers,
         List<PartialCommand> partialCommands,
         Map<Integer, Integer> missingSecondsByBlob,
-        AccessRecords access) {
+        AccessRecords access,
+        List<SweepRecord> sweeps) {
     public static final ClusterState INITIAL = new ClusterState(
             0,
             0,
@@ -52,7 +53,8 @@ public record ClusterState(
             List.of(),
             List.of(),
             Map.of(),
-            AccessRecords.EMPTY);
+            AccessRecords.EMPTY,
+            List.of());
 
     /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -122,10 +124,11 @@ public record ClusterState(
                         .isPresent();
     }
 
-    /** Returns the approximate encoded size of the runs and graphs. */
+    /** Returns the approximate encoded size of the runs, graphs and sweeps. */
     public long estimateSizeBytes() {
         return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum()
-                + graphs.stream().mapToLong(GraphRecord::estimateRecordBytes).sum();
+                + graphs.stream().mapToLong(GraphRecord::estimateRecordBytes).sum()
+                + sweeps.stream().mapToLong(SweepRecord::estimateSizeBytes).sum();
     }
 
     public Optional<GraphRecord> findGraph(String graphId) {
@@ -244,6 +247,13 @@ public record ClusterState(
                 .toList());
     }
 
+    ClusterState withSweeps(List<SweepRecord> value, long newNextRunId) {
+        return copyWith(copy -> {
+            copy.sweeps = value;
+            copy.nextRunId = newNextRunId;
+        });
+    }
+
     ClusterState withGraphs(List<GraphRecord> value) {
         return copyWith(copy -> copy.graphs = value);
     }
@@ -315,7 +325,8 @@ public record ClusterState(
                 copy.workers,
                 copy.partialCommands,
                 copy.missingSecondsByBlob,
-                copy.access);
+                copy.access,
+                copy.sweeps);
     }
 
     /** A mutable copy of the components. */
@@ -334,6 +345,7 @@ public record ClusterState(
         List<PartialCommand> partialCommands;
         Map<Integer, Integer> missingSecondsByBlob;
         AccessRecords access;
+        List<SweepRecord> sweeps;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -350,6 +362,7 @@ public record ClusterState(
             partialCommands = state.partialCommands;
             missingSecondsByBlob = state.missingSecondsByBlob;
             access = state.access;
+            sweeps = state.sweeps;
         }
     }
 }

@@ -118,6 +118,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 changeRun(state, report.runId(), run -> Archiving.recordAttempt(run, report));
             case Command.ImportRun importRun -> Archiving.importRun(state, importRun);
             case Command.AddArchivedSnapshot added -> Archiving.addSnapshot(state, added);
+            case Command.ChangeSweep(SweepChange change) -> Sweeps.applyChange(state, change);
             case Command.Audited audited -> applyAudited(state, audited);
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
@@ -157,6 +158,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
 
     private static ClusterState deleteGraph(ClusterState state, String graphId) {
         if (state.catalog().usesGraph(graphId)
+                || !Sweeps.listSweepIds(state, graphId).isEmpty()
                 || state.runs().stream().anyMatch(run -> run.getSpec().graphId().equals(graphId))) {
             return state;
         }
@@ -224,6 +226,9 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     private static ClusterState applyAudited(ClusterState state, Command.Audited audited) {
         ClusterState result = applyCommand(state, audited.command());
         long runId = audited.entry().runId();
+        if (!Sweeps.findSweep(result, runId).equals(Sweeps.findSweep(state, runId))) {
+            return result.addAuditEntry(audited.entry());
+        }
         Function<RunRecord, List<Object>> getControls =
                 run -> List.of(run.lifecycle(), run.submission().labels());
         if (result.findRun(runId).map(getControls).equals(state.findRun(runId).map(getControls))) {

@@ -289,4 +289,7 @@ public sealed interface Command {
     /** Registers a snapshot from the archive of a live run, whose blobs are already replicated. */
     @StoredTag(0x4d05e7b3)
     record AddArchivedSnapshot(long runId, Artifacts.Snapshot snapshot) implements Command {}
+
+    @StoredTag(0x62d7f01b)
+    record ChangeSweep(SweepChange change) implements Command {}
 }

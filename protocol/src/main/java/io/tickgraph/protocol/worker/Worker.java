@@ -18,6 +18,9 @@ import io.tickgraph.protocol.generation.GenerationWorker;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.sweep.TaskMessage;
+import io.tickgraph.protocol.sweep.TaskRunner;
+import io.tickgraph.protocol.sweep.TaskWorker;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.execution.GraphPreloader;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
@@ -32,6 +35,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A worker process: it sends heartbeats, and routes messages to its blob store and its runs. */
 public final class Worker implements Node {
@@ -50,6 +54,7 @@ public final class Worker implements Node {
     private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
     private long freeDiskBytes;
     private Map<Long, Long> diskBytesByRun = Map.of();
+    private @Nullable TaskWorker tasks;
     private boolean isStarted;
     private volatile boolean hasRuns;
 
@@ -83,6 +88,11 @@ public final class Worker implements Node {
         lateness = new LatenessProbe(environment, () -> hasRuns);
         generation = new GenerationWorker(
                 environment, blobs, settings.identity(), settings.coreCount(), GraphGenerator.getUsableHeapBytes());
+    }
+
+    /** Lets this worker execute the tasks of sweeps. Called before {@link #start}. */
+    public void enableTasks(TaskRunner runner) {
+        tasks = new TaskWorker(environment, blobs, settings.identity(), runner);
     }
 
     /** Returns the entries of {@code directory} whose names are numbers. */
@@ -133,6 +143,8 @@ public final class Worker implements Node {
             }
         } else if (message instanceof GenerationMessage.Request request && isStarted) {
             generation.handleRequest(senderAddress, request);
+        } else if (message instanceof TaskMessage taskMessage && tasks != null && isStarted) {
+            tasks.handleMessage(senderAddress, taskMessage);
         } else if (message instanceof ClusterMessage.NameConflict conflict
                 && conflict.worker().equals(settings.identity())) {
             environment.halt("The worker at " + conflict.owner().address() + " already has the name '"

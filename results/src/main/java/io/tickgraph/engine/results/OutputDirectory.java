@@ -2,16 +2,21 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOSupplier;
 
 /**
  * A locked directory whose files are replaced as a set. The new files are written to a staging directory, their
@@ -130,6 +135,25 @@ public final class OutputDirectory implements AutoCloseable {
     public void commitFiles(ManifestFile manifest) throws IOException {
         manifest.writeFile(stagingDirectory.resolve(kind.manifestName));
         publishStagedFiles(manifest);
+    }
+
+    /** Replaces the published files with a complete set that another process has written, including its manifest. */
+    public void commitCopies(Map<String, IOSupplier<InputStream>> contentsByName) throws IOException {
+        List<String> names = contentsByName.keySet().stream()
+                .sorted(Comparator.comparing(kind.manifestName::equals))
+                .toList();
+        for (String name : names) {
+            if (name.startsWith(".") || name.contains("/")) {
+                throw new IOException("'" + name + "' is not the name of a result file");
+            }
+            try (var file = new PendingFile(stagingDirectory.resolve(name));
+                    InputStream content =
+                            Objects.requireNonNull(contentsByName.get(name)).get()) {
+                Files.copy(content, file.getPartialPath());
+                file.commitFile();
+            }
+        }
+        resetStagingDirectory();
     }
 
     /** Empties the staging directory, after publishing its files if they are complete. */

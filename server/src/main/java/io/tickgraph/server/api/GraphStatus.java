@@ -3,7 +3,7 @@ package io.tickgraph.server.api;
 /**
  * A graph that the cluster stores.
  *
- * @param runCount the runs that use it
+ * @param runCount the runs and sweeps that use it
  * @param registrationSequence an upper bound on the commit-log sequence of its last registration, also a repeated one
  */
 public record GraphStatus(

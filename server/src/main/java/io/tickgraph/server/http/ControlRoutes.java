@@ -70,10 +70,16 @@ final class ControlRoutes {
                 run -> run.lifecycle().isPausedByUser() == isPaused);
     }
 
-    private void setPriority(Context context) throws IOException {
+    /** Also checks that the caller may use it. */
+    static Priority parsePriority(Context context) throws IOException {
         Priority priority = Priority.parseName(Requests.requireKey(
                 "priority", Requests.parseBody(context, PriorityRequest.class).priority()));
         Caller.getFrom(context).checkPriority(priority);
+        return priority;
+    }
+
+    private void setPriority(Context context) throws IOException {
+        Priority priority = parsePriority(context);
         changeRun(
                 context,
                 "priority " + priority.formatName(),

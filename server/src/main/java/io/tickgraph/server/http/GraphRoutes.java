@@ -13,6 +13,7 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.Sweeps;
 import io.tickgraph.server.access.Access;
 import io.tickgraph.server.access.ApiRoutes;
 import io.tickgraph.server.access.Caller;
@@ -127,6 +128,11 @@ final class GraphRoutes {
                                 + runIds.stream().limit(MAX_NAMED_RUN_COUNT).toList()
                                 + (runIds.size() > MAX_NAMED_RUN_COUNT ? " and others" : "") + ". Delete them first.");
                     }
+                    List<Long> sweepIds = Sweeps.listSweepIds(state, graphId);
+                    if (!sweepIds.isEmpty()) {
+                        throw new ConflictResponse(
+                                "Graph " + graphId + " is used by the sweeps " + sweepIds + ". Delete them first.");
+                    }
                     return new Command.DeleteGraph(graphId);
                 });
         context.status(HttpStatus.NO_CONTENT);
@@ -139,7 +145,8 @@ final class GraphRoutes {
                 manifest.edgeCount(),
                 manifest.shardCount(),
                 manifest.computeSizeBytes(),
-                RunRepository.listRunIds(state, manifest.graphId()).size(),
+                RunRepository.listRunIds(state, manifest.graphId()).size()
+                        + (long) Sweeps.listSweepIds(state, manifest.graphId()).size(),
                 state.findFenceSequence(FenceKey.forGraph(manifest.graphId())));
     }
 }

@@ -85,7 +85,10 @@ public final class HttpApi implements AutoCloseable {
             registerErrorHandlers(config.routes);
             DashboardRoutes.registerRoutes(routes);
             new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(routes);
+            new MemberRegistration(cluster, blobs, engine).registerRoutes(config.routes);
             new SubmissionPrecondition(cluster, runs).registerRoutes(config.routes);
+            new SweepRoutes(cluster).registerRoutes(routes);
+            new TaskSubmissionRoute(cluster, blobs).registerRoutes(routes);
             new BlobRoutes(blobs).registerRoutes(routes);
             new GraphRoutes(cluster, blobs).registerRoutes(routes);
             new SubmissionRoutes(cluster, runs, scenarios, blobs, engine, archives).registerRoutes(routes);

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.SweepRecord;
 import io.tickgraph.server.access.Caller;
 import java.nio.charset.StandardCharsets;
 
@@ -43,12 +44,17 @@ final class SubmissionChecks {
     /** One owner may take half of the space that the other owners' runs leave, so that there is always room for theirs. */
     private static void checkQueueSize(ClusterState state, String owner) {
         long ownerBytes = state.runs().stream()
-                .filter(run -> state.getLabels(run).owner().equals(owner))
-                .mapToLong(RunRecord::estimateSizeBytes)
-                .sum();
+                        .filter(run -> state.getLabels(run).owner().equals(owner))
+                        .mapToLong(RunRecord::estimateSizeBytes)
+                        .sum()
+                + state.sweeps().stream()
+                        .filter(sweep -> sweep.labels().owner().equals(owner))
+                        .mapToLong(SweepRecord::estimateSizeBytes)
+                        .sum();
         if (ownerBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION - state.estimateSizeBytes()) {
-            throw new ConflictResponse("The runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
-                    + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some");
+            throw new ConflictResponse(
+                    "The runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
+                            + " MiB of the commit log, which is more than remains free. Wait for runs to end, cancel some, or delete sweeps");
         }
     }
 

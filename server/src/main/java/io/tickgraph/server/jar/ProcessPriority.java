@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.function.IntPredicate;
 
 /** Deprioritizes a child JVM's own threads, such as its compilers and collectors, together with its run. Thread-safe. */
-final class ProcessPriority {
+public final class ProcessPriority {
     private final Path threadsDirectory;
     private final IntPredicate servesConnection;
     private ThreadScheduling scheduling = ThreadScheduling.DEFAULT;
@@ -26,20 +26,20 @@ final class ProcessPriority {
                 caller.isDeprioritized() ? ThreadScheduling.DEPRIORITIZED : ThreadScheduling.DEFAULT;
         if (caller.isCompute() && !expected.equals(scheduling) && ThreadScheduling.canRaisePriority()) {
             scheduling = expected;
-            updateThreads();
+            applyToThreads(threadsDirectory, scheduling, servesConnection);
         }
         return scheduling;
     }
 
     /** A new thread inherits its creator's priority, so the scan repeats until it finds none. */
-    private void updateThreads() {
+    public static void applyToThreads(Path threadsDirectory, ThreadScheduling scheduling, IntPredicate isExempt) {
         var threadIds = new HashSet<Integer>();
         for (int previousCount = -1; threadIds.size() > previousCount; ) {
             previousCount = threadIds.size();
             try (var directories = Files.newDirectoryStream(threadsDirectory)) {
                 for (Path directory : directories) {
                     int threadId = Integer.parseInt(String.valueOf(directory.getFileName()));
-                    if (threadIds.add(threadId) && !servesConnection.test(threadId)) {
+                    if (threadIds.add(threadId) && !isExempt.test(threadId)) {
                         scheduling.applyPriority(threadId);
                     }
                 }

@@ -1,6 +1,7 @@
 package io.tickgraph.server.process;
 
 import io.tickgraph.server.jar.ChildJvm;
+import io.tickgraph.server.sweep.TaskProcessMain;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,6 +62,19 @@ public final class JvmOptions {
             options.add("-XX:CICompilerCount=3");
         }
         return options;
+    }
+
+    /** Returns the command of the JVM that executes a sweep's tasks. Nothing waits for its pauses, and its stdout carries responses. */
+    static List<String> createTaskCommand(WorkerLimits limits) {
+        return ChildJvm.createCommand(
+                List.of(
+                        "-XX:ActiveProcessorCount=" + limits.threadCount(),
+                        "-XX:+UseParallelGC",
+                        "-Xms64m",
+                        "-XX:-UsePerfData",
+                        "-Xlog:disable"),
+                Math.max(ChildJvm.MIN_HEAP_BYTES, limits.memoryBytes() / 2),
+                TaskProcessMain.class);
     }
 
     /** Returns the heap limit of each process in which the worker executes a model jar. */

@@ -23,6 +23,7 @@ import io.tickgraph.server.raft.RaftSettings;
 import io.tickgraph.server.raft.RatisCommitLog;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
+import io.tickgraph.server.sweep.TaskProcesses;
 import io.tickgraph.server.transport.NodeRuntime;
 import io.tickgraph.storage.LocalDisk;
 import java.io.IOException;
@@ -129,6 +130,8 @@ public final class ServerProcess {
                 new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes(), COMMIT_LOG_RESERVE_BYTES),
                 isolatingEngine,
                 settings);
+        worker.enableTasks(addResource(new TaskProcesses(
+                runtime, runtime, JvmOptions.createTaskCommand(limits), dataDirectory.getStorePath())));
         var archiveAgent = new TransferAgent(runtime, worker.getBlobNode(), worker.getTransferScheduler());
         runtime.start(new ArchiveMessageRouter(worker, archiveAgent::handleMessage));
         return worker;

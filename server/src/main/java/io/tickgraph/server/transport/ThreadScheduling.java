@@ -24,6 +24,7 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
     static final int ANY_CPU = -1;
 
     public static final ThreadScheduling DEFAULT = new ThreadScheduling(0, ANY_CPU);
+    public static final ThreadScheduling COMPUTE = new ThreadScheduling(LaneExecutors.COMPUTE_NICE_INCREMENT, ANY_CPU);
     public static final ThreadScheduling DEPRIORITIZED =
             new ThreadScheduling(LaneExecutors.DEPRIORITIZED_NICE_INCREMENT, ANY_CPU);
 

@@ -12,6 +12,9 @@ import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
 import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.protocol.state.TaskInputs;
+import io.tickgraph.server.api.SweepRequest;
 import io.tickgraph.storage.BlobRef;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -83,6 +86,57 @@ class AuthorizationTest {
         api.assertStatus(alice, 204, "DELETE", run, "");
         api.assertStatus(alice, 204, "DELETE", run, "");
         api.assertStatus(alice, 404, "DELETE", RUNS + "/999999", "");
+    }
+
+    @Test
+    void othersReadSweepButCannotChangeIt() throws Exception {
+        submitTask(reader, 403, Map.of());
+        submitTask(alice, 403, Map.of("priority", "high"));
+        JsonNode status = submitTask(alice, 200, Map.of("owner", "bob"));
+        assertEquals("alice", status.path("owner").asText());
+        String sweep = "/api/v1/sweeps/" + status.path("sweep_id");
+
+        submitTask(bob, 409, Map.of());
+        for (String token : List.of(bob, reader)) {
+            api.assertStatus(token, 200, "GET", sweep, "");
+            api.assertStatus(token, 403, "POST", sweep + "/cancel", "");
+            api.assertStatus(token, 403, "POST", sweep + "/priority", Map.of("priority", "low"));
+            api.assertStatus(token, 403, "DELETE", sweep, "");
+        }
+        api.assertStatus(alice, 403, "POST", sweep + "/priority", Map.of("priority", "high"));
+        api.assertStatus(alice, 404, "DELETE", RUNS + "/" + status.path("sweep_id"), "");
+        assertEquals(
+                "CANCELLED",
+                api.assertStatus(alice, 200, "POST", sweep + "/cancel", "")
+                        .path("state")
+                        .asText());
+        api.assertStatus(alice, 204, "DELETE", sweep, "");
+        assertEquals(List.of("alice", "alice-1", "delete", "alice"), readLastAuditEntry());
+        submitTask(alice, 409, Map.of("sweep_id", status.path("sweep_id")));
+        for (var invalid : List.<Map<String, Object>>of(
+                Map.of("session", Long.MAX_VALUE),
+                Map.of("task_memory_bytes", 0),
+                Map.of("tasks", List.of()),
+                Map.of("tasks", List.of(Map.of("request_id", "task", "member", Map.of()))))) {
+            submitTask(alice, 400, invalid);
+        }
+    }
+
+    /** The fixture's worker executes no tasks. */
+    private static JsonNode submitTask(String token, int expectedStatus, Map<String, Object> overrides)
+            throws Exception {
+        var member = new TaskInputs.Member(ScenarioSource.NONE, List.of(new TaskInputs.Segment(0, "{}")));
+        var body = new HashMap<String, Object>(Map.of(
+                "request_id",
+                "sweep",
+                "graph_id",
+                graphId,
+                "task_memory_bytes",
+                1,
+                "tasks",
+                List.of(new SweepRequest.Task("task", member))));
+        body.putAll(overrides);
+        return api.assertStatus(token, expectedStatus, "POST", "/api/v1/sweeps", body);
     }
 
     @Test
