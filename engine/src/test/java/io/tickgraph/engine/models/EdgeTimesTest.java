@@ -65,6 +65,9 @@ class EdgeTimesTest extends ModelTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             8,14     | start_hour='a', end_hour='b'                        | 0.25
             20,8     | start_hour='a', end_hour='b'                        | 0.5
+            8:30,14:30:00      | start_hour='a', end_hour='b'              | 0.25
+            12:00 AM,12:00 pm  | start_hour='a', end_hour='b'              | 0.5
+            9:00:00 PM,24:00   | start_hour='a', end_hour='b'              | 0.125
             -60,1080 | start='a', end='b', unit='minute'                   | 0.75
             6,15     | start='a', end_hour='b', duration=99, unit='hour'   | 0.375
             """)
@@ -111,7 +114,10 @@ class EdgeTimesTest extends ModelTestBase {
             1,4                   | start='a', end='b', unit='tick', duration=2  | requires either start or end
             1,4                   | weekdays='a'                                 | first weekday is ambiguous
             weekend,4             | weekdays='a'                                 | label 'weekend'
-            08:30,4               | start_hour='a'                               | expected a numeric attribute
+            08:60,4               | start_hour='a'                               | label '08:60'
+            13:00 PM,4            | start_hour='a'                               | label '13:00 PM'
+            08:30:00+01,4         | start_hour='a'                               | label '08:30:00+01'
+            24:01,4               | start_hour='a'                               | expected hours in 0..24
             1,4                   | start='c', unit='tick'                       | no attribute 'c'
             1,4                   | traceable_ticks=3                            | expected at least one of the keys
             """)

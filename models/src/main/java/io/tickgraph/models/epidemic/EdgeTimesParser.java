@@ -8,6 +8,8 @@ import io.tickgraph.api.ValueType;
 import java.time.DayOfWeek;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,10 @@ record EdgeTimesParser(Parameter table, GraphSchema graph, Calendar calendar) {
 
     /** The first two name whole periods, and the others instants. */
     private static final List<String> UNITS = List.of("tick", "day", "hour", "minute", "second");
+
+    /** The groups are the hour, minute and second, and "a" or "p" on a 12-hour clock. */
+    private static final Pattern TIME_OF_DAY =
+            Pattern.compile("(?i)(\\d\\d?):([0-5]\\d)(?::([0-5]\\d(?:\\.\\d+)?))?(?:\\h?([ap])m)?");
 
     private static final int DAY_UNIT = 1;
     private static final double MAX_MAGNITUDE = 0x1p53;
@@ -34,8 +40,8 @@ record EdgeTimesParser(Parameter table, GraphSchema graph, Calendar calendar) {
         var parser = new EdgeTimesParser(table, graph, calendar);
         var times = new EdgeTimes(
                 parser.parseRange(),
-                parser.parseNumbers("start_hour"),
-                parser.parseNumbers("end_hour"),
+                parser.parseHours("start_hour"),
+                parser.parseHours("end_hour"),
                 parser.parseWeekdays(),
                 table.get("traceable_ticks")
                         .asIntIn(1, Integer.MAX_VALUE, Calendar.WEEKDAYS.size() * calendar.ticksPerDay()),
@@ -103,6 +109,28 @@ record EdgeTimesParser(Parameter table, GraphSchema graph, Calendar calendar) {
     private EdgeValue parseNumbers(String key) {
         Parameter parameter = table.get(key);
         return parameter.isPresent() ? EdgeValue.ofNumbers(parameter, findAttribute(parameter)) : EdgeValue.ABSENT;
+    }
+
+    private EdgeValue parseHours(String key) {
+        Parameter parameter = table.get(key);
+        return parameter.isPresent() && findAttribute(parameter).type() == ValueType.CATEGORY
+                ? EdgeValue.ofLabels(findAttribute(parameter), label -> parseTimeOfDay(parameter, label))
+                : parseNumbers(key);
+    }
+
+    /** Returns the hours since midnight. */
+    private static double parseTimeOfDay(Parameter parameter, String label) {
+        Matcher time = TIME_OF_DAY.matcher(label);
+        if (!time.matches() || (time.group(4) != null && Integer.parseInt(time.group(1)) > 12)) {
+            throw parameter.createError("the attribute has the label '" + label
+                    + "', expected numbers of hours, or times of day such as '14:30' or '2:30 PM'");
+        }
+        int hour = Integer.parseInt(time.group(1));
+        if (time.group(4) != null) {
+            hour = hour % 12 + (time.group(4).equalsIgnoreCase("p") ? 12 : 0);
+        }
+        double second = time.group(3) == null ? 0 : Double.parseDouble(time.group(3));
+        return (hour * 3600 + Integer.parseInt(time.group(2)) * 60 + second) / 3600;
     }
 
     private EdgeValue parseWeekdays() {
