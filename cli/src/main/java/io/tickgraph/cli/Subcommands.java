@@ -1,5 +1,6 @@
 package io.tickgraph.cli;
 
+import io.tickgraph.cli.calibration.CalibrateCommand;
 import io.tickgraph.cli.check.CheckCommand;
 import io.tickgraph.cli.cluster.ClusterCommand;
 import io.tickgraph.cli.cluster.CoordinatorCommand;
@@ -36,6 +37,7 @@ final class Subcommands {
                 RunCommand.class,
                 ForkCommand.class,
                 SweepCommand.class,
+                CalibrateCommand.class,
                 StatusCommand.class,
                 ControlCommands.Wait.class,
                 ControlCommands.Pause.class,

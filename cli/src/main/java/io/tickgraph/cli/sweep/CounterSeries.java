@@ -143,7 +143,7 @@ public record CounterSeries(
 
     /** Returns {@code knownGroups}, those of {@code runs} and all labels of a single category column, in the table's order. */
     List<List<String>> addGroups(List<List<String>> knownGroups, List<SweepRun> runs) throws IOException {
-        var groups = new TreeSet<>(CounterGroups.createComparator(groupColumns, Function.identity()));
+        var groups = new TreeSet<>(createGroupOrder());
         groups.addAll(knownGroups);
         if (groupColumns.size() == 1 && groupColumns.getFirst().type() == ValueType.CATEGORY) {
             groupColumns.getFirst().labels().forEach(label -> groups.add(List.of(label)));
@@ -152,6 +152,11 @@ public record CounterSeries(
             groups.addAll(readValues(run.directory()).keySet());
         }
         return List.copyOf(groups);
+    }
+
+    /** Returns the order of the groups in the table. */
+    public Comparator<List<String>> createGroupOrder() {
+        return CounterGroups.createComparator(groupColumns, Function.identity());
     }
 
     private int[] findIntervalIndexes(String tickField) {

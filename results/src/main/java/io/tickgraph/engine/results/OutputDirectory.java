@@ -29,7 +29,8 @@ public final class OutputDirectory implements AutoCloseable {
     /** The sets of files that a directory can hold. {@code unlistedNames} belong to a set, but not to its manifest. */
     public enum Kind {
         RUN("tickgraph-scratch-results", ManifestFile.FILE_NAME, Set.of(RunFile.FILE_NAME)),
-        SWEEP("tickgraph-scratch-sweep", "sweep.json", Set.of("report.html", "cluster-runs.csv"));
+        SWEEP("tickgraph-scratch-sweep", "sweep.json", Set.of("report.html", "cluster-runs.csv")),
+        CALIBRATION("tickgraph-scratch-calibration", "calibration.json", Set.of("report.html"));
 
         private final String stagingName;
         private final String manifestName;

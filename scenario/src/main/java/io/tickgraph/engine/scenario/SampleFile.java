@@ -9,6 +9,7 @@ import io.tickgraph.graph.table.DataTables;
 import io.tickgraph.graph.table.Numbers;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -43,6 +44,12 @@ final class SampleFile {
                 .map(row ->
                         parseRow(table.columnNames(), isIntegerByColumn, row.cells(), file + ":" + row.lineNumber()))
                 .toList();
+    }
+
+    static Parameter createSample(Map<String, String> valuesByKey) {
+        var entries = new TreeMap<String, Node>();
+        valuesByKey.forEach((key, value) -> entries.put(key, KeyOverride.parseValue(value, "a sample")));
+        return new TrackedParameter(new Node.Table(entries, "a sample"));
     }
 
     private static DataTable readTable(Path file) {

@@ -64,6 +64,15 @@ public final class SweepFile {
         return new SweepFile(file.resolveSibling("")).parseSweep(readRoot(file));
     }
 
+    /** Returns the sweep of a file that has only {@code base} and {@code samples}, which map key paths to TOML values. */
+    public static Sweep createSampleSweep(Scenario base, List<Map<String, String>> samples) {
+        return new SweepFile(Path.of(""))
+                .parseSweep(
+                        new TrackedParameter(Node.Table.createEmpty("")),
+                        base,
+                        samples.stream().map(SampleFile::createSample).toList());
+    }
+
     static TrackedParameter readRoot(Path file) {
         return new TrackedParameter(TomlNodes.parseToml(ScenarioFiles.readText(file), line -> file + ":" + line));
     }
@@ -78,11 +87,15 @@ public final class SweepFile {
                 throw root.get(key).createError("this key requires 'continue_from'");
             }
         }
-        Scenario base = readBaseScenario(root);
+        Parameter path = root.get("samples");
+        return parseSweep(root, readBaseScenario(root), path.isPresent() ? readSamples(path) : List.of());
+    }
+
+    private Sweep parseSweep(TrackedParameter root, Scenario base, List<Parameter> samples) {
         int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
         var groups = new ArrayList<Sweep.Group>();
         Optional<Sweep.ForkRule> forkRule = parseForkRule(root.get("fork"));
-        for (GridPoint point : expandSamples(base, root, replicateCount)) {
+        for (GridPoint point : expandSamples(base, samples, root, replicateCount)) {
             Scenario parent = point.scenario();
             int forkTick = forkRule.orElse(null) instanceof Sweep.ForkAtTick
                     ? parent.parseTick(root.get("fork").get("tick"), parent.getFinalTick())
@@ -198,13 +211,12 @@ public final class SweepFile {
     }
 
     /** Returns every combination of a sample and a point of {@code grid}. */
-    private List<GridPoint> expandSamples(Scenario base, Parameter root, int replicateCount) {
+    private List<GridPoint> expandSamples(Scenario base, List<Parameter> samples, Parameter root, int replicateCount) {
         Parameter path = root.get("samples");
         Parameter grid = root.get("grid");
-        if (!path.isPresent()) {
+        if (samples.isEmpty()) {
             return expandGrid(base, grid, SHARED_KEYS);
         }
-        List<Parameter> samples = readSamples(path);
         boolean hasSeeds = samples.getFirst().getKeys().contains(SEED_KEY);
         boolean isPooled = root.get("pool_samples").asBooleanOr(hasSeeds);
         var points = new ArrayList<GridPoint>();
