@@ -1,5 +1,7 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.storage.CheckpointLayout;
+import java.util.Optional;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
@@ -36,9 +38,9 @@ final class DurabilityOracle {
 
     /** The files of one generation of a run on one host. */
     private record DurableFiles(
-            long runKey, String checkpointPrefix, Map<String, Inode> inodes, List<Parsed> segments) {}
+            long runKey, String pathPrefix, Map<String, Inode> inodes, List<Parsed> segments) {}
 
-    private record Verified(int syncedBytes, LogPosition position) {}
+    private record Verified(int syncedBytes, LogPosition position, CheckpointLayout layout) {}
 
     DurabilityOracle(World world) {
         this.world = world;
@@ -92,15 +94,19 @@ final class DurabilityOracle {
                 .filter(file -> file.getKey().startsWith(segmentPrefix))
                 .map(file -> parseSegment(host, file.getValue(), run.runKey()))
                 .toList();
-        return new DurableFiles(run.runKey(), pathPrefix + RunFiles.CHECKPOINT_PREFIX, inodes, segments);
+        return new DurableFiles(run.runKey(), pathPrefix, inodes, segments);
     }
 
     /** Returns the checkpoint's position, followed by those that the log leads to from there. */
     private Set<LogPosition> findReachablePositions(Host host, DurableFiles files, int shard) {
-        Inode checkpoint = files.inodes().get(files.checkpointPrefix() + shard);
+        Inode checkpoint = files.inodes().get(files.pathPrefix() + RunFiles.CHECKPOINT_PREFIX + shard);
         var positions = new ArrayList<LogPosition>();
-        positions.add(
-                checkpoint == null ? LogPosition.INITIAL : verifyCheckpoint(host, checkpoint, files.runKey(), shard));
+        positions.add(Optional.ofNullable(checkpoint)
+                .map(inode -> verifyCheckpoint(host, inode, files.runKey(), shard))
+                .filter(verified -> !verified.layout().isSnapshot()
+                        || files.inodes().containsKey(files.pathPrefix() + RunFiles.getSnapshotMarkerName(files.runKey(), shard, verified.layout())))
+                .map(Verified::position)
+                .orElse(LogPosition.INITIAL));
         List<Map<LogPosition, List<LogPosition>>> segments = files.segments().stream()
                 .map(segment -> segment.successors().getOrDefault(shard, Map.of()))
                 .toList();
@@ -117,21 +123,21 @@ final class DurabilityOracle {
         return reachable;
     }
 
-    /** Returns {@link LogPosition#INITIAL} for an unreadable checkpoint. */
-    private LogPosition verifyCheckpoint(Host host, Inode inode, long runKey, int shard) {
+    /** The position is {@link LogPosition#INITIAL} for an unreadable checkpoint. */
+    private Verified verifyCheckpoint(Host host, Inode inode, long runKey, int shard) {
         int syncedBytes = inode.syncedBytes;
         Verified verified = verifiedCheckpoints.get(inode);
         if (verified != null && verified.syncedBytes() == syncedBytes) {
-            return verified.position();
+            return verified;
         }
-        LogPosition position = LogPosition.INITIAL;
+        verified = new Verified(syncedBytes, LogPosition.INITIAL, CheckpointLayout.EMPTY);
         try (var checkpoint = new StoredCheckpoint(openSynced(host, inode))) {
-            position = checkpoint.verifyBlocks(runKey, shard);
+            verified = new Verified(syncedBytes, checkpoint.verifyBlocks(runKey, shard), checkpoint.getLayout());
         } catch (IOException exception) {
             world.recordPath("observed: unreadable checkpoint file", exception);
         }
-        verifiedCheckpoints.put(inode, new Verified(syncedBytes, position));
-        return position;
+        verifiedCheckpoints.put(inode, verified);
+        return verified;
     }
 
     private static DiskFile openSynced(Host host, Inode inode) {

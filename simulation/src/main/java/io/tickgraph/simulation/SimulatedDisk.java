@@ -189,6 +189,17 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void linkFile(String sourcePath, String targetPath) throws IOException {
+        countModification();
+        requireWritable();
+        Inode inode = getInode(sourcePath);
+        if (inode.sizeBytes > getFreeBytes()) {
+            throw new IOException("No space left on device");
+        }
+        files.put(targetPath, inode);
+    }
+
+    @Override
     public void renamePath(String sourcePath, String targetPath) throws IOException {
         countModification();
         requireWritable();

@@ -82,17 +82,19 @@ public final class CheckpointFile {
         return readLayout(file);
     }
 
-    /** Identifies the sealed checkpoint in {@code file}, without verifying it. */
+    /** Identifies the sealed checkpoint or the snapshot in {@code file}, without verifying it. */
     static CheckpointLayout readLayout(DiskFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
+        boolean isSnapshot = SnapshotBlob.isSnapshot(file);
+        long endOffset = isSnapshot ? sizeBytes : sizeBytes - 1;
         if (sizeBytes <= 2 * BlockOutputStream.HEADER_BYTES
-                || DiskStreams.openInput(file, sizeBytes - 1).read() != COMMIT_MARKER) {
+                || (!isSnapshot && DiskStreams.openInput(file, endOffset).read() != COMMIT_MARKER)) {
             throw new IOException("A checkpoint file of sizeBytes=" + sizeBytes + " has no commit marker");
         }
         ByteBuffer checksums = ByteBuffer.allocate(Long.BYTES);
         file.readBytes(Integer.BYTES, checksums.slice(0, Integer.BYTES));
-        file.readBytes(sizeBytes - 1 - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
-        return new CheckpointLayout(sizeBytes, checksums.getLong());
+        file.readBytes(endOffset - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
+        return new CheckpointLayout(sizeBytes, checksums.getLong(), isSnapshot);
     }
 
     /** Verifies every block of a sealed file, and returns its position. */

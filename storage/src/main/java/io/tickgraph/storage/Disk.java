@@ -27,6 +27,18 @@ public interface Disk {
     /** Returns the sorted names of the entries of {@code directory}; empty if it does not exist. */
     List<String> listDirectory(String directory) throws IOException;
 
+    /**
+     * Gives a synced file that no longer changes the further name {@code targetPath}, replacing any other file there. It counts
+     * towards the used bytes under each name. This implementation copies and syncs it.
+     */
+    default void linkFile(String sourcePath, String targetPath) throws IOException {
+        try (DiskFile source = openFile(sourcePath);
+                DiskFile copy = createFile(targetPath)) {
+            DiskStreams.openInput(source).transferTo(DiskStreams.openOutput(copy));
+            copy.syncContent();
+        }
+    }
+
     /** Renames atomically, replacing {@code targetPath}. */
     void renamePath(String sourcePath, String targetPath) throws IOException;
 

@@ -1,5 +1,6 @@
 package io.tickgraph.storage;
 
+import java.nio.file.FileSystemException;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -111,6 +112,22 @@ public final class LocalDisk implements Disk {
                 .map(entry -> entry.getFileName().toString())
                 .sorted()
                 .toList();
+    }
+
+    @Override
+    public void linkFile(String sourcePath, String targetPath) throws IOException {
+        Path source = resolvePath(sourcePath);
+        Path target = resolvePath(targetPath);
+        createDirectories(Objects.requireNonNull(target.getParent()));
+        deleteTree(target);
+        quota.addFile(target, 0).reserveBytes(Files.size(source));
+        try {
+            Files.createLink(target, source);
+        } catch (FileSystemException | UnsupportedOperationException _) {
+            // The file system has no hard links, or the file has the maximum number. Any other error recurs.
+            quota.removeFile(target);
+            Disk.super.linkFile(sourcePath, targetPath);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tickgraph.storage;
 
+import java.util.HexFormat;
 import io.tickgraph.api.Hashing;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +29,12 @@ public final class RunFiles {
     public static int parseGeneration(String fileName) {
         Matcher matcher = NAME_PREFIX.matcher(fileName);
         return matcher.lookingAt() ? Integer.parseInt(matcher.group(1)) : 0;
+    }
+
+    /** Returns the name of the empty file that assigns the snapshot with {@code layout} to a shard of the run with {@code runKey}. */
+    public static String getSnapshotMarkerName(long runKey, int shard, CheckpointLayout layout) {
+        long hash = Hashing.mix64(Hashing.mix64(runKey + layout.sizeBytes()) + layout.checksums());
+        return "snapshot-" + shard + "-" + HexFormat.of().toHexDigits(hash);
     }
 
     /** Returns the value that identifies the cluster and the run in every record and checkpoint. It is never 0. */

@@ -1,5 +1,6 @@
 package io.tickgraph.storage;
 
+import java.nio.ByteBuffer;
 import io.tickgraph.engine.BatchSet;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -46,6 +47,16 @@ public final class SnapshotBlob {
         CODEC.writeWithLength(output, stored);
         state.writeTo(blocks);
         blocks.finishBlocks();
+    }
+
+    /** Returns whether {@code file} starts like a snapshot. No {@link CheckpointFile} does, since its header would have 1.4 GB. */
+    static boolean isSnapshot(DiskFile file) throws IOException {
+        ByteBuffer start = ByteBuffer.allocate(2 * Integer.BYTES);
+        if (file.getSizeBytes() < BlockOutputStream.HEADER_BYTES + start.capacity()) {
+            return false;
+        }
+        file.readBytes(BlockOutputStream.HEADER_BYTES, start);
+        return start.getInt(0) == MAGIC && start.getInt(Integer.BYTES) == FORMAT_VERSION;
     }
 
     /** Reads the header, and checks that the blob belongs to {@code shard}. */

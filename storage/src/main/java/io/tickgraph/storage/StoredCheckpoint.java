@@ -1,10 +1,14 @@
 package io.tickgraph.storage;
 
+import java.io.OutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** A replica's open, sealed {@link CheckpointFile}. */
+/**
+ * A replica's open, sealed {@link CheckpointFile}, or the {@link SnapshotBlob} from which it has started. The latter has no run key;
+ * see {@link RunFiles#getSnapshotMarkerName}.
+ */
 public final class StoredCheckpoint implements Closeable {
     private final DiskFile file;
     private final CheckpointLayout layout;
@@ -32,7 +36,11 @@ public final class StoredCheckpoint implements Closeable {
 
     /** Reads the header, and checks that the checkpoint belongs to {@code shard} of the run with {@code runKey}. */
     public CheckpointFile.Reader openReader(long runKey, int shard) throws IOException {
-        return CheckpointFile.openReader(DiskStreams.openInput(file), runKey, shard);
+        if (!layout.isSnapshot()) {
+            return CheckpointFile.openReader(DiskStreams.openInput(file), runKey, shard);
+        }
+        CheckpointFile.Reader reader = SnapshotBlob.openReader(DiskStreams.openInput(file), shard);
+        return new CheckpointFile.Reader(reader.header().withRunKey(runKey), reader.state());
     }
 
     /** Returns the position, and verifies only the header blocks. */
@@ -42,7 +50,12 @@ public final class StoredCheckpoint implements Closeable {
 
     /** Verifies every block, and returns the position. */
     public LogPosition verifyBlocks(long runKey, int shard) throws IOException {
-        return CheckpointFile.verifyBlocks(file, runKey, shard);
+        if (!layout.isSnapshot()) {
+            return CheckpointFile.verifyBlocks(file, runKey, shard);
+        }
+        CheckpointFile.Reader reader = openReader(runKey, shard);
+        reader.state().transferTo(OutputStream.nullOutputStream());
+        return reader.header().position();
     }
 
     public void readBytes(long offset, byte[] target) throws IOException {

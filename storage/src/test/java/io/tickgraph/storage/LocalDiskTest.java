@@ -1,5 +1,6 @@
 package io.tickgraph.storage;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -79,6 +80,21 @@ class LocalDiskTest {
             file.syncContent();
         }
         assertArrayEquals(content, Files.readAllBytes(directory.resolve("log")));
+    }
+
+    @Test
+    void linkSharesTheFileAndCountsTowardsTheQuota() throws IOException {
+        var disk = new LocalDisk(directory, 100);
+        writeFile(disk, "blobs/source", new byte[40]);
+
+        disk.linkFile("blobs/source", "runs/link");
+
+        assertTrue(Files.isSameFile(directory.resolve("blobs/source"), directory.resolve("runs/link")));
+        assertThrows(IOException.class, () -> disk.linkFile("blobs/source", "runs/second"));
+        disk.deletePath("blobs");
+        assertEquals(60, disk.getFreeBytes());
+        assertEquals(40, Files.size(directory.resolve("runs/link")));
+        assertThrows(IOException.class, () -> disk.linkFile("blobs/source", "runs/third"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.coordinator;
 
+import io.tickgraph.protocol.state.Forks;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
@@ -82,6 +83,7 @@ final class RunScheduler {
         for (RunRecord run : state.runs()) {
             var admission = new RunEpoch(run.id(), ADMISSION_EPOCH);
             if (run.isAwaitingSnapshot()
+                    && !Forks.awaitsParent(state, run)
                     && !proposals.containsKey(admission)
                     && state.getRecomputations(run.id()).isEmpty()) {
                 proposeCommand(

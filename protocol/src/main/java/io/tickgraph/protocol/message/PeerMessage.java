@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.message;
 
+import io.tickgraph.storage.BlobRef;
+import java.util.Optional;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.storage.ByteRanges;
@@ -91,8 +93,8 @@ public sealed interface PeerMessage extends Message {
     /** Tells a follower that its position is not in the committed history. */
     record RejectCursor(RunGeneration run, int shard, LogPosition position) implements PeerMessage {}
 
-    /** Announces the source's checkpoint, whose tick is committed. */
-    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, CheckpointLayout layout)
+    /** Announces the source's checkpoint, whose tick is committed. {@code snapshot} is a blob with the same content. */
+    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, CheckpointLayout layout, Optional<BlobRef> snapshot)
             implements PeerMessage {
         @Override
         public Priority getPriority() {

@@ -56,7 +56,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.CancelRun(long runId) -> cancelRun(state, runId);
             case Command.DeleteRun(long runId) -> deleteRun(state, runId);
             case Command.Recompute recompute ->
-                Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick());
+                Forks.adoptSnapshot(state, recompute).orElseGet(() -> Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick()));
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArtifacts(run.artifacts().removeSnapshot(tick)));
             case Command.StoreHistory store -> VersionOneHistories.storeHistory(state, store);
@@ -208,14 +208,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                             ? new RunSpec.Origin(originSpec, tick, RunSpec.UNKNOWN_RUN_ID, RunSpec.UNKNOWN_RUN_ID)
                             : new RunSpec.Origin(originSpec, tick, parent.getExecutingRunId(tick), parent.id()));
             artifacts = parent.artifacts().createForFork(spec);
-            progress = new Progress(
-                    parent.progress().history().truncateAfter(tick),
-                    artifacts.findSnapshot(tick).map(Artifacts.Snapshot::frontier),
-                    List.of(),
-                    state.isBeforeVersionFour() ? 0 : Math.min(tick, parent.getVerifiedTick()) + 1,
-                    VerifiedTicks.truncateAfter(parent.progress().verifiedRanges(), tick),
-                    parent.progress().firstFormatVersion(),
-                    Math.max(0, tick - parent.progress().getSettledTick()));
+            progress = Forks.inheritProgress(state, parent, tick, artifacts);
         }
         int replicaCount = WorkerRegistry.computeReplicaCount(state, submit.machineCount());
         var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())

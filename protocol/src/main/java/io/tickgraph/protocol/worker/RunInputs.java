@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.ShardProgram;
@@ -38,20 +39,14 @@ import java.util.function.Consumer;
 
 /** Obtains the blobs that this worker's replicas need, loads the model, and seeds replicas from snapshots. */
 final class RunInputs {
-    /** A paced write occupies a thread while it waits, so large imports run one at a time. */
-    private static final long MAX_CONCURRENT_IMPORT_BYTES = 4L << 20;
-
     private final TaskScope scope;
     private final RunDescription run;
     private final CoordinatorView coordinator;
     private final Engine engine;
     private final LocalBlobs blobs;
-    private final ReplicaStore store;
-    private final TransferScheduler transfers;
+    private final SnapshotImporter importer;
     private final Runnable onChange;
     private final long backoffNanos;
-    private final BitSet importingShards = new BitSet();
-    private long importingBytes;
     private Set<BlobRef> required = Set.of();
 
     /** The model jar, and the graph files and snapshots of the shards whose source this worker is. */
@@ -76,8 +71,7 @@ final class RunInputs {
         this.coordinator = coordinator;
         this.engine = engine;
         this.blobs = blobs;
-        this.store = store;
-        this.transfers = transfers;
+        importer = new SnapshotImporter(scope, coordinator, blobs, store, transfers, this::acquireInputs);
         this.onChange = scope.guardCallback(onChange);
         backoffNanos = scope.getSettings().worker().failureBackoffNanos();
         scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
@@ -113,6 +107,11 @@ final class RunInputs {
         return "";
     }
 
+    /** See {@link SnapshotImporter#acceptOffer}. */
+    boolean acceptOffer(String address, PeerMessage.CheckpointOffer offer) {
+        return importer.acceptOffer(address, offer);
+    }
+
     boolean hasInputs(int shard) {
         return blobs.containsBlob(run.getTopology(shard))
                 && run.spec().modelJar().map(blobs::containsBlob).orElse(true);
@@ -129,17 +128,15 @@ final class RunInputs {
         for (int shard : coordinator.getPlacement().memberShards) {
             if (coordinator.getPlacement().isSource(shard)) {
                 needed.add(run.getTopology(shard));
-                Order.ShardPlacement placement = coordinator.getPlacement().getShard(shard);
-                if (placement.snapshot().isPresent()
-                        && store.getReplica(shard).getLastPosition().tick()
-                                < placement.committed().tick()) {
-                    needed.add(placement.snapshot().get());
-                    snapshots.add(placement.snapshot().get());
-                    importSnapshot(shard, placement.snapshot().get(), placement.committed());
-                }
+                importer.advanceSource(shard).ifPresent(snapshot -> {
+                    needed.add(snapshot);
+                    snapshots.add(snapshot);
+                });
             }
         }
         sourceInputs = List.copyOf(needed);
+        snapshots.addAll(importer.advanceFollowers());
+        needed.addAll(snapshots);
         for (int shard : coordinator.getPlacement().memberShards) {
             BlobRef topology = run.getTopology(shard);
             if (coordinator.getPlacement().needsTopology(shard) || blobs.containsBlob(topology)) {
@@ -211,12 +208,7 @@ final class RunInputs {
         if (jar.isEmpty()) {
             configureProgram(new byte[0]);
         } else {
-            readBlob(
-                    jar.get(),
-                    Environment.Lane.DISK,
-                    InputStream::readAllBytes,
-                    this::configureProgram,
-                    _ -> isLoadingProgram = false);
+            readJar(jar.get());
         }
     }
 
@@ -258,66 +250,20 @@ final class RunInputs {
         return count > 1 ? List.of(first, engine.loadSecondProgram(scenarioJson, manifestJson, jar)) : List.of(first);
     }
 
-    private void importSnapshot(int shard, BlobRef blob, LogPosition position) {
-        Replica replica = store.getReplica(shard);
-        if (importingShards.get(shard)
-                || importingBytes >= MAX_CONCURRENT_IMPORT_BYTES
-                || !replica.hasStableCheckpoint(replica.getCheckpoint())
-                || !blobs.containsBlob(blob)) {
-            return;
-        }
-        importingShards.set(shard);
-        importingBytes += blob.sizeBytes();
-        TemporaryFile file = store.getDirectory().createTemporaryFile();
-        readBlob(
-                blob,
-                // The long imports of many forks must not take all threads from the short disk tasks.
-                blob.sizeBytes() < MAX_CONCURRENT_IMPORT_BYTES ? Environment.Lane.DISK : Environment.Lane.BACKGROUND,
-                input -> {
-                    CheckpointFile.Reader reader = SnapshotBlob.openReader(input, shard);
-
-                    CheckpointFile.writeCheckpoint(
-                            new CheckpointOutput(scope, transfers, file),
-                            reader.header().withRunKey(run.runKey()),
-                            reader.state()::transferTo);
-                    return CheckpointFile.sealFile(file.getFile());
-                },
-                layout -> {
-                    importingShards.clear(shard);
-                    store.installCheckpoint(shard, file, position, layout);
-                    importingBytes -= blob.sizeBytes();
-                    acquireInputs();
-                },
-                failure -> {
-                    importingBytes -= blob.sizeBytes();
-                    store.getDirectory().recordWriteError(failure);
-                    file.discardFile();
-                    scope.schedule(backoffNanos, () -> importingShards.clear(shard));
-                });
-    }
-
-    private interface BlobReader<T> {
-        T read(InputStream input) throws IOException;
-    }
-
-    private <T> void readBlob(
-            BlobRef blob,
-            Environment.Lane lane,
-            BlobReader<T> reader,
-            Consumer<T> onSuccess,
-            Consumer<Throwable> onFailure) {
+    private void readJar(BlobRef jar) {
+        Consumer<Throwable> onFailure = _ -> isLoadingProgram = false;
         // The file may have been damaged since it was stored.
-        blobs.invalidateVerification(blob);
+        blobs.invalidateVerification(jar);
         scope.<MappedFile>startOperation(
-                (success, failure) -> blobs.mapBlob(blob, success, failure),
+                (success, failure) -> blobs.mapBlob(jar, success, failure),
                 mapping -> scope.submit(
-                        lane,
+                        Environment.Lane.DISK,
                         () -> {
                             try (mapping) {
-                                return reader.read(DiskStreams.openInput(mapping));
+                                return DiskStreams.openInput(mapping).readAllBytes();
                             }
                         },
-                        onSuccess,
+                        this::configureProgram,
                         onFailure),
                 onFailure);
     }

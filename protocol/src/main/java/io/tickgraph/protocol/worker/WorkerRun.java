@@ -197,7 +197,11 @@ final class WorkerRun implements ReplicaStore.Listener {
             case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
             case PeerMessage.Records records -> receiveRecords(records);
             case PeerMessage.RejectCursor rejection -> logFollower.handleRejection(address, rejection);
-            case PeerMessage.CheckpointOffer offer -> checkpointDownloader.handleOffer(address, offer);
+            case PeerMessage.CheckpointOffer offer -> {
+                if (!inputs.acceptOffer(address, offer)) {
+                    checkpointDownloader.handleOffer(address, offer);
+                }
+            }
             case PeerMessage.ChunkRequest request -> checkpointServer.handleRequest(address, request);
             case PeerMessage.Chunk chunk -> checkpointDownloader.handleChunk(address, chunk);
         }

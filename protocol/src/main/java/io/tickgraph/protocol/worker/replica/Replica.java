@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.worker.replica;
 
+import io.tickgraph.storage.BlobRef;
+import java.util.Optional;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -22,6 +24,7 @@ public final class Replica {
 
     LogPosition checkpoint = LogPosition.INITIAL;
     CheckpointLayout layout = CheckpointLayout.EMPTY;
+    Optional<BlobRef> linkedSnapshot = Optional.empty();
 
     /** Whether an installation has failed, after which the files may or may not have been replaced. */
     boolean isLayoutUncertain;
@@ -40,6 +43,11 @@ public final class Replica {
 
     public CheckpointLayout getLayout() {
         return layout;
+    }
+
+    /** Returns the blob to which this process has linked the checkpoint, if any. */
+    public Optional<BlobRef> getLinkedSnapshot() {
+        return linkedSnapshot;
     }
 
     /** Returns how often the history was discarded instead of truncated, which invalidates operations in progress. */

@@ -89,7 +89,7 @@ public final class ReplicaRecovery {
         segmentNames.forEach(this::scanSegment);
         for (Replica replica : replicas) {
             if (names.contains(RunFiles.CHECKPOINT_PREFIX + replica.shard)) {
-                verifyCheckpoint(replica);
+                verifyCheckpoint(replica, names);
             }
             followChain(replica);
         }
@@ -139,8 +139,12 @@ public final class ReplicaRecovery {
                         > run.discards().get(header.generation()).committedTick();
     }
 
-    private void verifyCheckpoint(Replica replica) {
+    private void verifyCheckpoint(Replica replica, Set<String> names) {
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(replica.shard)) {
+            if (checkpoint.getLayout().isSnapshot()
+                    && !names.contains(RunFiles.getSnapshotMarkerName(run.runKey(), replica.shard, checkpoint.getLayout()))) {
+                throw new IOException("The checkpoint of shard=" + replica.shard + " is damaged, or is another run's snapshot");
+            }
             checkpoint.syncContent();
             // CheckpointServer verifies heavy checkpoints later, so that reading gigabytes does not delay a restart.
             replica.checkpoint = run.spec().isHeavy(replica.shard)

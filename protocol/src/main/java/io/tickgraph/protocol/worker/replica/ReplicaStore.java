@@ -1,5 +1,8 @@
 package io.tickgraph.protocol.worker.replica;
 
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.RunFiles;
+import java.util.Optional;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.RunSpec;
@@ -20,6 +23,7 @@ public final class ReplicaStore {
 
     private final Environment environment;
     private final RunSpec spec;
+    private final long runKey;
     private final CoordinatorView coordinator;
     private final RunDirectory directory;
     private final Listener listener;
@@ -40,6 +44,7 @@ public final class ReplicaStore {
         this.coordinator = coordinator;
         this.listener = listener;
         spec = recovery.run.spec();
+        runKey = recovery.run.runKey();
         directory = recovery.directory;
         replicas = recovery.replicas;
         log = new LogStore(
@@ -150,10 +155,10 @@ public final class ReplicaStore {
             }
             environment.submit(
                     Environment.Lane.DISK,
-                    () -> renameCheckpoint(file, directory.getCheckpointPath(shard)),
+                    () -> renameCheckpoint(file, shard, layout),
                     _ -> {
                         if (replica.resetCount == resetCount) {
-                            rebaseReplica(replica, position, layout, replica.contains(position));
+                            rebaseReplica(replica, position, layout, file.getLinkedSnapshot(), replica.contains(position));
                         }
                         finishFileOperation(replica);
                     },
@@ -182,10 +187,16 @@ public final class ReplicaStore {
                         () -> deleteCheckpoint(directory.getCheckpointPath(shard)),
                         _ -> finishFileOperation(replica),
                         _ -> finishFileOperation(replica)));
-        rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, false);
+        rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, Optional.empty(), false);
     }
 
-    private static String renameCheckpoint(TemporaryFile file, String path) throws IOException {
+    private String renameCheckpoint(TemporaryFile file, int shard, CheckpointLayout layout) throws IOException {
+        if (layout.isSnapshot()) {
+            // Without its marker, the file would replace a valid checkpoint with one that a recovery refuses.
+            directory.getDisk().createFile(directory.resolvePath(RunFiles.getSnapshotMarkerName(runKey, shard, layout))).close();
+            directory.syncDirectory();
+        }
+        String path = directory.getCheckpointPath(shard);
         file.renameDurably(path);
         return path;
     }
@@ -195,7 +206,7 @@ public final class ReplicaStore {
         return path;
     }
 
-    private void rebaseReplica(Replica replica, LogPosition checkpoint, CheckpointLayout layout, boolean keepsHistory) {
+    private void rebaseReplica(Replica replica, LogPosition checkpoint, CheckpointLayout layout, Optional<BlobRef> linkedSnapshot, boolean keepsHistory) {
         List<LogEntry> removed = replica.entries.subList(
                 0, keepsHistory ? replica.countEntriesThrough(checkpoint.tick()) : replica.entries.size());
         for (LogEntry entry : removed) {
@@ -206,6 +217,7 @@ public final class ReplicaStore {
         replica.resetCount += keepsHistory ? 0 : 1;
         replica.checkpoint = checkpoint;
         replica.layout = layout;
+        replica.linkedSnapshot = linkedSnapshot;
         replica.isLayoutUncertain = false;
         listener.handleRebase(replica.shard);
     }

@@ -1,5 +1,10 @@
 package io.tickgraph.protocol.worker.replica;
 
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.CheckpointLayout;
+import io.tickgraph.storage.StoredCheckpoint;
+import java.util.Optional;
 import io.tickgraph.storage.DiskFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +20,7 @@ public final class TemporaryFile extends OutputStream {
     private final String path;
     private @Nullable DiskFile file;
     private long unsyncedBytes;
+    private Optional<BlobRef> linkedSnapshot = Optional.empty();
 
     TemporaryFile(RunDirectory directory, String path) {
         this.directory = directory;
@@ -27,6 +33,22 @@ public final class TemporaryFile extends OutputStream {
             file = directory.retainFile(directory.getDisk().createFile(path));
         }
         return file;
+    }
+
+    /** Makes this file a hard link to the stored copy of {@code snapshot}, instead of writing it. */
+    public CheckpointLayout linkSnapshot(BlobRef snapshot) throws IOException {
+        directory.getDisk().linkFile(BlobFiles.getPath(snapshot), path);
+        linkedSnapshot = Optional.of(snapshot);
+        try (var checkpoint = StoredCheckpoint.open(directory.getDisk(), path)) {
+            if (!checkpoint.getLayout().isSnapshot()) {
+                throw new IOException("The blob " + snapshot.sha256() + " is not a snapshot");
+            }
+            return checkpoint.getLayout();
+        }
+    }
+
+    Optional<BlobRef> getLinkedSnapshot() {
+        return linkedSnapshot;
     }
 
     @Override
