@@ -65,11 +65,17 @@ class SweepResults:
         output_directory: PathArgument,
         overrides: Overrides | None = None,
         *,
+        executes_jar: bool = False,
         shows_progress: bool = True,
     ) -> "SweepResults":
         """Continues every run for tick_count ticks on this machine, and keeps the final states."""
         return Ensemble(self.directory).advance(
-            tick_count, graph_directory, output_directory, overrides, shows_progress=shows_progress
+            tick_count,
+            graph_directory,
+            output_directory,
+            overrides,
+            executes_jar=executes_jar,
+            shows_progress=shows_progress,
         )
 
 
@@ -88,6 +94,7 @@ class Ensemble:
         output_directory: PathArgument,
         overrides: Overrides | None = None,
         *,
+        executes_jar: bool = False,
         shows_progress: bool = True,
     ) -> SweepResults:
         """Writes a sweep file to output_directory, and runs it. Relative paths in overrides start at that directory."""
@@ -96,6 +103,7 @@ class Ensemble:
             "continue_from": os.path.relpath(resolve_path(self.directory).resolve(), directory.resolve()),
             "added_ticks": tick_count,
             "keep_states": True,
+            "execute_jar": executes_jar,
             "set": dict(overrides or {}),
         }
         if settings["continue_from"] == os.curdir:

@@ -1,11 +1,10 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.storage.CheckpointLayout;
-import java.util.Optional;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -37,8 +37,7 @@ final class DurabilityOracle {
     private record Parsed(int syncedBytes, Map<Integer, Map<LogPosition, List<LogPosition>>> successors) {}
 
     /** The files of one generation of a run on one host. */
-    private record DurableFiles(
-            long runKey, String pathPrefix, Map<String, Inode> inodes, List<Parsed> segments) {}
+    private record DurableFiles(long runKey, String pathPrefix, Map<String, Inode> inodes, List<Parsed> segments) {}
 
     private record Verified(int syncedBytes, LogPosition position, CheckpointLayout layout) {}
 
@@ -104,7 +103,9 @@ final class DurabilityOracle {
         positions.add(Optional.ofNullable(checkpoint)
                 .map(inode -> verifyCheckpoint(host, inode, files.runKey(), shard))
                 .filter(verified -> !verified.layout().isSnapshot()
-                        || files.inodes().containsKey(files.pathPrefix() + RunFiles.getSnapshotMarkerName(files.runKey(), shard, verified.layout())))
+                        || files.inodes()
+                                .containsKey(files.pathPrefix()
+                                        + RunFiles.getSnapshotMarkerName(files.runKey(), shard, verified.layout())))
                 .map(Verified::position)
                 .orElse(LogPosition.INITIAL));
         List<Map<LogPosition, List<LogPosition>>> segments = files.segments().stream()

@@ -26,6 +26,7 @@ final class SimulatedDisk implements Disk {
     boolean hasDamagedSpillFile;
     double syncFailureProbability;
     boolean isReadOnly;
+    boolean hasHardLinks = true;
 
     /** Limits {@link #readFailureCount} and {@link #isHung} to the files that were opened under such a path. */
     String failingPathPrefix = "";
@@ -189,7 +190,10 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void linkFile(String sourcePath, String targetPath) throws IOException {
+    public boolean tryLinkFile(String sourcePath, String targetPath) throws IOException {
+        if (!hasHardLinks) {
+            return false;
+        }
         countModification();
         requireWritable();
         Inode inode = getInode(sourcePath);
@@ -197,6 +201,7 @@ final class SimulatedDisk implements Disk {
             throw new IOException("No space left on device");
         }
         files.put(targetPath, inode);
+        return true;
     }
 
     @Override

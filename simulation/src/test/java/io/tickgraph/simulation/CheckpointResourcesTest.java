@@ -49,6 +49,7 @@ class CheckpointResourcesTest {
             long initialBytes = getChargedBytes(script);
             // Without executors, the fork writes no later checkpoint.
             script.cluster.workers.getFirst().cannotStartExecutors = true;
+            script.cluster.workers.getFirst().disk.hasHardLinks = false; // A link writes nothing; see ForkStartTest.
             script.forkRun(snapshot.getTick());
             script.runFor(5 * SECOND_NANOS);
 

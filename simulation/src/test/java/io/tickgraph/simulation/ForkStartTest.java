@@ -54,6 +54,15 @@ class ForkStartTest {
     }
 
     @Test
+    void copiesTheSnapshotOnDisksWithoutHardLinks() {
+        try (var script = new ScriptedRun(1, VARIANT, 3)) {
+            script.cluster.workers.stream().skip(1).forEach(worker -> worker.disk.hasHardLinks = false);
+
+            finishFork(script, startPausedFork(script));
+        }
+    }
+
+    @Test
     void refusesASnapshotWithoutItsMarker() {
         try (var script = new ScriptedRun(1, VARIANT, 3)) {
             long forkId = startPausedFork(script);
@@ -87,7 +96,8 @@ class ForkStartTest {
     private static long startPausedFork(ScriptedRun script) {
         script.finishRuns();
         long forkId = script.forkRun(SNAPSHOT_TICK);
-        script.runUntil("the fork's admission", () -> script.getRun(forkId).lifecycle().isLive());
+        script.runUntil(
+                "the fork's admission", () -> script.getRun(forkId).lifecycle().isLive());
         script.cluster.commitLog.applyDirectly(new Command.SetPaused(forkId, true));
         script.runFor(5 * SECOND_NANOS);
         assertEquals(SNAPSHOT_TICK, script.getRun(forkId).getCommittedTick());
@@ -96,7 +106,8 @@ class ForkStartTest {
 
     private static void finishFork(ScriptedRun script, long forkId) {
         script.cluster.commitLog.applyDirectly(new Command.SetPaused(forkId, false));
-        script.runUntil("the fork's end", () -> script.getRun(forkId).lifecycle().isRetired());
+        script.runUntil(
+                "the fork's end", () -> script.getRun(forkId).lifecycle().isRetired());
         assertEquals(RunState.COMPLETED, script.getRun(forkId).lifecycle().getState());
         assertEquals(forkId + 1, script.cluster.commitLog.getState().nextRunId(), "the id after all recomputations");
     }

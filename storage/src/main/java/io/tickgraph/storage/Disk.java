@@ -29,14 +29,10 @@ public interface Disk {
 
     /**
      * Gives a synced file that no longer changes the further name {@code targetPath}, replacing any other file there. It counts
-     * towards the used bytes under each name. This implementation copies and syncs it.
+     * towards the used bytes under each name. Returns false if the file system cannot do so.
      */
-    default void linkFile(String sourcePath, String targetPath) throws IOException {
-        try (DiskFile source = openFile(sourcePath);
-                DiskFile copy = createFile(targetPath)) {
-            DiskStreams.openInput(source).transferTo(DiskStreams.openOutput(copy));
-            copy.syncContent();
-        }
+    default boolean tryLinkFile(String sourcePath, String targetPath) throws IOException {
+        return false;
     }
 
     /** Renames atomically, replacing {@code targetPath}. */

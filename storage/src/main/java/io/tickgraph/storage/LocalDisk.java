@@ -1,6 +1,5 @@
 package io.tickgraph.storage;
 
-import java.nio.file.FileSystemException;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -115,7 +115,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public void linkFile(String sourcePath, String targetPath) throws IOException {
+    public boolean tryLinkFile(String sourcePath, String targetPath) throws IOException {
         Path source = resolvePath(sourcePath);
         Path target = resolvePath(targetPath);
         createDirectories(Objects.requireNonNull(target.getParent()));
@@ -123,10 +123,11 @@ public final class LocalDisk implements Disk {
         quota.addFile(target, 0).reserveBytes(Files.size(source));
         try {
             Files.createLink(target, source);
+            return true;
         } catch (FileSystemException | UnsupportedOperationException _) {
-            // The file system has no hard links, or the file has the maximum number. Any other error recurs.
+            // The file system has no hard links, or the file has the maximum number. Any other error recurs in a copy.
             quota.removeFile(target);
-            Disk.super.linkFile(sourcePath, targetPath);
+            return false;
         }
     }
 

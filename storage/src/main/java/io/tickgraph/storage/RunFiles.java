@@ -1,7 +1,7 @@
 package io.tickgraph.storage;
 
-import java.util.HexFormat;
 import io.tickgraph.api.Hashing;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,12 +1,12 @@
 package io.tickgraph.storage;
 
-import java.nio.ByteBuffer;
 import io.tickgraph.engine.BatchSet;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 

@@ -1,8 +1,8 @@
 package io.tickgraph.storage;
 
-import java.io.OutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
 /**

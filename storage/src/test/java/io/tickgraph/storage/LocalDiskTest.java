@@ -1,10 +1,10 @@
 package io.tickgraph.storage;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -87,14 +87,14 @@ class LocalDiskTest {
         var disk = new LocalDisk(directory, 100);
         writeFile(disk, "blobs/source", new byte[40]);
 
-        disk.linkFile("blobs/source", "runs/link");
+        assertTrue(disk.tryLinkFile("blobs/source", "runs/link"));
 
         assertTrue(Files.isSameFile(directory.resolve("blobs/source"), directory.resolve("runs/link")));
-        assertThrows(IOException.class, () -> disk.linkFile("blobs/source", "runs/second"));
+        assertThrows(IOException.class, () -> disk.tryLinkFile("blobs/source", "runs/second"));
         disk.deletePath("blobs");
         assertEquals(60, disk.getFreeBytes());
         assertEquals(40, Files.size(directory.resolve("runs/link")));
-        assertThrows(IOException.class, () -> disk.linkFile("blobs/source", "runs/third"));
+        assertThrows(IOException.class, () -> disk.tryLinkFile("blobs/source", "runs/third"));
     }
 
     @Test

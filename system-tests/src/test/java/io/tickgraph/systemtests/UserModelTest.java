@@ -136,6 +136,7 @@ class UserModelTest extends SystemTestBase {
                 replicates = 2
                 set = { ticks = 6, "model.step" = 1 }
                 fork = { tick = 3 }
+                keep_states = true
                 scenarios = [{ name = "same" }, { name = "double", set."model.step" = 2 }]
                 """.formatted(workload.scenario()));
         Path study = createPath("study");
@@ -144,6 +145,18 @@ class UserModelTest extends SystemTestBase {
                 .waitForExit(0);
 
         assertEquals(1 + 4 * 7, Files.readAllLines(study.resolve("sweep.csv")).size());
+
+        String continuation = "continue_from = '" + study + "'\nadded_ticks = 2\n";
+        Path continued = createPath("continued");
+        Files.writeString(sweep, continuation);
+        Object[] arguments = {"sweep", sweep, "--graph", workload.graph(), "--output", continued};
+        assertMatches(
+                "execute_jar = true", cli.startCommand(arguments).waitForExit(2).stderr());
+        Files.writeString(sweep, continuation + "execute_jar = true");
+        cli.startCommand(arguments).waitForExit(0);
+        String lastRun =
+                Files.readAllLines(continued.resolve("runs.csv")).getLast().replaceAll(".*,", "");
+        cli.runCommand("verify", continued.resolve(lastRun), "--graph", workload.graph(), "--execute-jar");
     }
 
     /** Returns the stderr of a {@code run} or {@code sweep} of 400 ticks without a cluster. */

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.coordinator;
 
-import io.tickgraph.protocol.state.Forks;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
@@ -16,6 +15,7 @@ import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Forks;
 import io.tickgraph.protocol.state.Residency;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;

@@ -1,15 +1,15 @@
 package io.tickgraph.protocol.message;
 
-import io.tickgraph.storage.BlobRef;
-import java.util.Optional;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.ByteRanges;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A message between the workers of a run. Content verifies it, so it carries a generation but no epoch. */
@@ -94,7 +94,8 @@ public sealed interface PeerMessage extends Message {
     record RejectCursor(RunGeneration run, int shard, LogPosition position) implements PeerMessage {}
 
     /** Announces the source's checkpoint, whose tick is committed. {@code snapshot} is a blob with the same content. */
-    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, CheckpointLayout layout, Optional<BlobRef> snapshot)
+    record CheckpointOffer(
+            RunGeneration run, int shard, LogPosition position, CheckpointLayout layout, Optional<BlobRef> snapshot)
             implements PeerMessage {
         @Override
         public Priority getPriority() {

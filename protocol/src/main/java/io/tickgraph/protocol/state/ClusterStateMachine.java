@@ -56,7 +56,9 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.CancelRun(long runId) -> cancelRun(state, runId);
             case Command.DeleteRun(long runId) -> deleteRun(state, runId);
             case Command.Recompute recompute ->
-                Forks.adoptSnapshot(state, recompute).orElseGet(() -> Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick()));
+                Forks.adoptSnapshot(state, recompute)
+                        .orElseGet(
+                                () -> Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick()));
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArtifacts(run.artifacts().removeSnapshot(tick)));
             case Command.StoreHistory store -> VersionOneHistories.storeHistory(state, store);

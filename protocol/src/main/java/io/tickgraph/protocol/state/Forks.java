@@ -14,7 +14,9 @@ public final class Forks {
                         && parent.lifecycle().phase() == RunState.COMPLETED
                         && parent.lifecycle().getStallReason().isEmpty()
                         && parent.getCommittedTick() == fork.getCommittedTick()
-                        && parent.artifacts().findSnapshot(fork.getCommittedTick()).isEmpty())
+                        && parent.artifacts()
+                                .findSnapshot(fork.getCommittedTick())
+                                .isEmpty())
                 .isPresent();
     }
 
@@ -46,11 +48,12 @@ public final class Forks {
             return Optional.empty();
         }
         return findParent(state, fork)
-                .filter(parent -> parent.getTrustedArtifacts().findSnapshot(tick).isPresent())
+                .filter(parent ->
+                        parent.getTrustedArtifacts().findSnapshot(tick).isPresent())
                 .map(parent -> {
                     Artifacts artifacts = parent.artifacts().createForFork(fork.getSpec());
-                    return state.putRun(
-                            fork.withArtifacts(artifacts).withProgress(inheritProgress(state, parent, tick, artifacts)));
+                    return state.putRun(fork.withArtifacts(artifacts)
+                            .withProgress(inheritProgress(state, parent, tick, artifacts)));
                 });
     }
 

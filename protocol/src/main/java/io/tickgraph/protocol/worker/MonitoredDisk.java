@@ -128,13 +128,9 @@ final class MonitoredDisk implements Disk {
         return readWithRetries(directory, () -> disk.listDirectory(directory));
     }
 
-    /** Has the timeout of a deletion, because it may copy the file. */
     @Override
-    public void linkFile(String sourcePath, String targetPath) throws IOException {
-        timeCall("link", targetPath, DELETION_TIMEOUT_CHECK_COUNT, () -> {
-            disk.linkFile(sourcePath, targetPath);
-            return targetPath;
-        });
+    public boolean tryLinkFile(String sourcePath, String targetPath) throws IOException {
+        return timeCall("link", targetPath, () -> disk.tryLinkFile(sourcePath, targetPath));
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.tickgraph.protocol.worker;
 
-import java.util.function.Consumer;
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.storage.LogPosition;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Order;
@@ -10,23 +8,27 @@ import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
+import io.tickgraph.protocol.worker.execution.CheckpointOutput;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.DiskStreams;
+import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.MappedFile;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Starts replicas from snapshots. The first checkpoint of such a replica is a hard link to the snapshot's blob, so all forks on
  * a worker share one copy, and none depends on the blob's deletion. See journal/snapshot-links.md.
  */
 final class SnapshotImporter {
-    /** An import verifies the blob's hash, so large ones run one at a time. */
+    /** An import verifies the blob's hash, and may have to copy it, so large ones run one at a time. */
     private static final long MAX_CONCURRENT_IMPORT_BYTES = 4L << 20;
 
     /** The fetches of the offered blobs may take this multiple of their share of the checkpoint budget. */
@@ -151,10 +153,17 @@ final class SnapshotImporter {
         scope.<MappedFile>startOperation(
                 (success, failure) -> blobs.mapBlob(blob, success, failure),
                 mapping -> scope.submit(
-                        Environment.Lane.DISK,
+                        // The long copies of many forks must not take all threads from the short disk tasks.
+                        blob.sizeBytes() < MAX_CONCURRENT_IMPORT_BYTES
+                                ? Environment.Lane.DISK
+                                : Environment.Lane.BACKGROUND,
                         () -> {
-                            mapping.close();
-                            return file.linkSnapshot(blob);
+                            try (mapping) {
+                                return file.linkSnapshot(
+                                        blob,
+                                        () -> DiskStreams.openInput(mapping)
+                                                .transferTo(new CheckpointOutput(scope, transfers, file)));
+                            }
                         },
                         layout -> {
                             importingShards.clear(shard);

@@ -186,7 +186,15 @@ final class SweepContinuation {
     }
 
     private Sweep.EarlierRun readRun(String name) {
-        return runsByDirectory.computeIfAbsent(name, _ -> reader.readRun(directory.resolve(name)));
+        Sweep.EarlierRun run = runsByDirectory.computeIfAbsent(name, _ -> reader.readRun(directory.resolve(name)));
+        if (!root.get("execute_jar").asBooleanOr(false)
+                && Stream.concat(Stream.of(run.scenario()), run.lineage().values().stream())
+                        .anyMatch(scenario -> scenario.getModelJarSha256().isPresent())) {
+            throw root.get("continue_from")
+                    .createError("this would execute the model jar in " + directory.resolve(name)
+                            + " with your permissions. If you trust it, set execute_jar = true");
+        }
+        return run;
     }
 
     private void refuseKey(String key, String reason) {

@@ -1,13 +1,13 @@
 package io.tickgraph.protocol.worker.replica;
 
 import io.tickgraph.storage.BlobRef;
-import java.util.Optional;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The index of one shard's files on this worker: a checkpoint and the unbroken chain of records after it. Only this

@@ -142,8 +142,10 @@ public final class ReplicaRecovery {
     private void verifyCheckpoint(Replica replica, Set<String> names) {
         try (StoredCheckpoint checkpoint = directory.openCheckpoint(replica.shard)) {
             if (checkpoint.getLayout().isSnapshot()
-                    && !names.contains(RunFiles.getSnapshotMarkerName(run.runKey(), replica.shard, checkpoint.getLayout()))) {
-                throw new IOException("The checkpoint of shard=" + replica.shard + " is damaged, or is another run's snapshot");
+                    && !names.contains(
+                            RunFiles.getSnapshotMarkerName(run.runKey(), replica.shard, checkpoint.getLayout()))) {
+                throw new IOException(
+                        "The checkpoint of shard=" + replica.shard + " is damaged, or is another run's snapshot");
             }
             checkpoint.syncContent();
             // CheckpointServer verifies heavy checkpoints later, so that reading gigabytes does not delay a restart.

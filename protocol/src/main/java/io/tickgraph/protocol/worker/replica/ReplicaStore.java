@@ -1,18 +1,18 @@
 package io.tickgraph.protocol.worker.replica;
 
-import io.tickgraph.storage.BlobRef;
-import io.tickgraph.storage.RunFiles;
-import java.util.Optional;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Changes the replicas of one run, and keeps their indexes consistent with their files. */
 public final class ReplicaStore {
@@ -158,7 +158,8 @@ public final class ReplicaStore {
                     () -> renameCheckpoint(file, shard, layout),
                     _ -> {
                         if (replica.resetCount == resetCount) {
-                            rebaseReplica(replica, position, layout, file.getLinkedSnapshot(), replica.contains(position));
+                            rebaseReplica(
+                                    replica, position, layout, file.getLinkedSnapshot(), replica.contains(position));
                         }
                         finishFileOperation(replica);
                     },
@@ -193,7 +194,10 @@ public final class ReplicaStore {
     private String renameCheckpoint(TemporaryFile file, int shard, CheckpointLayout layout) throws IOException {
         if (layout.isSnapshot()) {
             // Without its marker, the file would replace a valid checkpoint with one that a recovery refuses.
-            directory.getDisk().createFile(directory.resolvePath(RunFiles.getSnapshotMarkerName(runKey, shard, layout))).close();
+            directory
+                    .getDisk()
+                    .createFile(directory.resolvePath(RunFiles.getSnapshotMarkerName(runKey, shard, layout)))
+                    .close();
             directory.syncDirectory();
         }
         String path = directory.getCheckpointPath(shard);
@@ -206,7 +210,12 @@ public final class ReplicaStore {
         return path;
     }
 
-    private void rebaseReplica(Replica replica, LogPosition checkpoint, CheckpointLayout layout, Optional<BlobRef> linkedSnapshot, boolean keepsHistory) {
+    private void rebaseReplica(
+            Replica replica,
+            LogPosition checkpoint,
+            CheckpointLayout layout,
+            Optional<BlobRef> linkedSnapshot,
+            boolean keepsHistory) {
         List<LogEntry> removed = replica.entries.subList(
                 0, keepsHistory ? replica.countEntriesThrough(checkpoint.tick()) : replica.entries.size());
         for (LogEntry entry : removed) {

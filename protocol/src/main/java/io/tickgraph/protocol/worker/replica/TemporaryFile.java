@@ -1,14 +1,14 @@
 package io.tickgraph.protocol.worker.replica;
 
-import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointLayout;
-import io.tickgraph.storage.StoredCheckpoint;
-import java.util.Optional;
 import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint that is being written by one task at a time. It is either installed or discarded. */
@@ -21,6 +21,11 @@ public final class TemporaryFile extends OutputStream {
     private @Nullable DiskFile file;
     private long unsyncedBytes;
     private Optional<BlobRef> linkedSnapshot = Optional.empty();
+
+    @FunctionalInterface
+    public interface Copier {
+        void copyContent() throws IOException;
+    }
 
     TemporaryFile(RunDirectory directory, String path) {
         this.directory = directory;
@@ -35,10 +40,14 @@ public final class TemporaryFile extends OutputStream {
         return file;
     }
 
-    /** Makes this file a hard link to the stored copy of {@code snapshot}, instead of writing it. */
-    public CheckpointLayout linkSnapshot(BlobRef snapshot) throws IOException {
-        directory.getDisk().linkFile(BlobFiles.getPath(snapshot), path);
-        linkedSnapshot = Optional.of(snapshot);
+    /** Makes this file a hard link to the stored copy of {@code snapshot}. Without hard links, {@code copier} writes that to this file. */
+    public CheckpointLayout linkSnapshot(BlobRef snapshot, Copier copier) throws IOException {
+        if (directory.getDisk().tryLinkFile(BlobFiles.getPath(snapshot), path)) {
+            linkedSnapshot = Optional.of(snapshot);
+        } else {
+            copier.copyContent();
+            getFile().syncContent();
+        }
         try (var checkpoint = StoredCheckpoint.open(directory.getDisk(), path)) {
             if (!checkpoint.getLayout().isSnapshot()) {
                 throw new IOException("The blob " + snapshot.sha256() + " is not a snapshot");

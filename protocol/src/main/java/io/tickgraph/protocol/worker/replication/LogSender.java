@@ -214,7 +214,12 @@ public final class LogSender {
         Replica replica = store.getReplica(shard);
         environment.send(
                 address,
-                new PeerMessage.CheckpointOffer(run.generation(), shard, replica.getCheckpoint(), replica.getLayout(), replica.getLinkedSnapshot()));
+                new PeerMessage.CheckpointOffer(
+                        run.generation(),
+                        shard,
+                        replica.getCheckpoint(),
+                        replica.getLayout(),
+                        replica.getLinkedSnapshot()));
     }
 
     private void scheduleSend(long delayNanos) {
