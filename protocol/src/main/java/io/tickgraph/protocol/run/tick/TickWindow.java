@@ -93,6 +93,14 @@ public final class TickWindow {
                 .orElse(0);
     }
 
+    /** Like {@link #findMaxComputeNanos}, for the shortest. It omits the replay that the tick of a takeover includes. */
+    public long findMinComputeNanos() {
+        return ticks.stream()
+                .mapToLong(tick -> tick.timings().computeNanos())
+                .min()
+                .orElse(0);
+    }
+
     List<CompletedTick> getTicks() {
         return ticks;
     }

@@ -64,6 +64,7 @@ public final class VerificationTracker {
     private long lastUpdateNanos;
     private long elapsedNanos;
     private long timeoutNanos;
+    private long laggingTimeoutNanos;
 
     /** For how long second executions have held up the next commit. The timeouts of several shards must not follow each other. */
     private long blockedNanos;
@@ -181,6 +182,7 @@ public final class VerificationTracker {
         elapsedNanos = Math.min(nowNanos - lastUpdateNanos, MAX_ELAPSED_NANOS);
         lastUpdateNanos = nowNanos;
         timeoutNanos = MIN_TIMEOUT_NANOS + TICK_TIME_FACTOR * window.findMaxComputeNanos();
+        laggingTimeoutNanos = MIN_LAGGING_TIMEOUT_NANOS + TICK_TIME_FACTOR * window.findMinComputeNanos();
         for (int shard = 0; shard < shards.length; shard++) {
             updateShard(shard, shards[shard]);
         }
@@ -212,8 +214,7 @@ public final class VerificationTracker {
     private int findLimitTick(int shard, int committedTick) {
         ShardVerification state = shards[shard];
         boolean isLagging = spec.isHeavy(shard) && Math.max(-1, state.getSecondTick()) < committedTick;
-        long shardTimeoutNanos =
-                isLagging ? timeoutNanos - MIN_TIMEOUT_NANOS + MIN_LAGGING_TIMEOUT_NANOS : timeoutNanos;
+        long shardTimeoutNanos = isLagging ? laggingTimeoutNanos : timeoutNanos;
         long inheritedNanos = isLagging && hasDeferredTicks() ? shardTimeoutNanos : blockedNanos;
         return state.wait.findLimitTick(
                 committedTick,

@@ -55,6 +55,7 @@ final class CheckpointSchedule {
     private final IntPredicate awaitsRebuild;
     private final Map<Integer, Long> dirtySinceNanos = new HashMap<>();
     private final Set<Integer> roundShards = new HashSet<>();
+    private final Set<Integer> requestedShards = new HashSet<>();
 
     /** {@code awaitsRebuild} tests whether a shard is a heavy primary that has no second executor. */
     CheckpointSchedule(
@@ -84,7 +85,7 @@ final class CheckpointSchedule {
             double urgency = Math.max(timeFraction, store.computeLogFraction(shard)) / computeIntervalFraction(shard);
             if (awaitsRebuild.test(shard)) {
                 urgency = isRebuildNear ? Math.max(1, urgency) : exceedsDeferredAge(shard) ? urgency : 0;
-            } else if (endsTimeSlice(shard, candidate.getValue())) {
+            } else if (requestedShards.contains(shard) || endsTimeSlice(shard, candidate.getValue())) {
                 urgency = Math.max(1, urgency);
             }
             if (urgency >= 1 || roundShards.contains(shard)) {
@@ -110,9 +111,15 @@ final class CheckpointSchedule {
         return awaitsRebuild.test(shard) || endsTimeSlice(shard, loaded);
     }
 
+    /** Makes {@code shard} due until its next capture. */
+    void requestCheckpoint(int shard) {
+        requestedShards.add(shard);
+    }
+
     void recordCapture(int shard) {
         dirtySinceNanos.remove(shard);
         roundShards.remove(shard);
+        requestedShards.remove(shard);
     }
 
     /** A checkpoint is installed only after the next rebuild, so the later it is taken, the less every later replay has to do. */

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointWriter {
     private static final int FREE_BYTES_PER_DEFERRED_BYTE = 3;
 
+    /** A heavy shard's write in idle time is starved once it has taken this multiple of the time that the budget allows. */
+    private static final int STARVATION_FACTOR = 4;
+
     private final TaskScope scope;
     private final RunDescription run;
     private final CoordinatorView coordinator;
@@ -50,10 +53,13 @@ public final class CheckpointWriter {
 
     private long nextWriteNanos;
 
+    /** Whether the cores have had too little idle time for a heavy shard's checkpoint. */
+    private boolean hasStarved;
+
     /** The states of a checkpoint before its installation, in order. */
     private sealed interface Pending {}
 
-    private record Writing(CheckpointOutput output) implements Pending {}
+    private record Writing(CheckpointOutput output, Environment.Lane lane, long startNanos) implements Pending {}
 
     private record Uncommitted(TemporaryFile file, LogPosition position) implements Pending {}
 
@@ -93,8 +99,13 @@ public final class CheckpointWriter {
             Pending pending = pendingByShard.get(shard);
             if (pending instanceof Uncommitted written) {
                 installIfCommitted(shard, written);
-            } else if (pending instanceof Writing(CheckpointOutput output)) {
+            } else if (pending instanceof Writing writing) {
                 canWrite = false;
+                CheckpointOutput output = writing.output();
+                if (isStarved(shard, writing)) {
+                    hasStarved = true;
+                    output.cancelWrite();
+                }
                 LoadedShard loaded = runners.apply(shard).findLoaded();
                 if (loaded != null) {
                     output.setBlocking(loaded.isAwaitingCapture()
@@ -120,9 +131,18 @@ public final class CheckpointWriter {
 
     /** Ends the write of a checkpoint of {@code shard}, if there is one, so that its capture is released soon. */
     void cancelCheckpoint(int shard) {
-        if (pendingByShard.get(shard) instanceof Writing(CheckpointOutput output)) {
-            output.cancelWrite();
+        if (pendingByShard.get(shard) instanceof Writing writing) {
+            writing.output().cancelWrite();
         }
+    }
+
+    /** Such a write is repeated at a higher priority, since the replay of the next takeover grows meanwhile. */
+    private boolean isStarved(int shard, Writing writing) {
+        return run.spec().isHeavy(shard)
+                && writing.lane() == Environment.Lane.BACKGROUND
+                && scope.getNanos() - writing.startNanos()
+                        > STARVATION_FACTOR
+                                * transfers.computeDurationNanos(run.spec().stateBytes()[shard]);
     }
 
     private Map<Integer, LoadedShard> findCandidates() {
@@ -174,18 +194,20 @@ public final class CheckpointWriter {
                 && loaded.getPosition().tick() < Math.min(lastLogTick, coordinator.getCommittedTick());
     }
 
-    /** A checkpoint yields the CPU to ticks, unless it is awaited or the log has outgrown its limit. */
+    /** A checkpoint yields the CPU to ticks, unless it is awaited, would starve, or the log has outgrown its limit. */
     private void startCheckpoint(int shard) {
         TemporaryFile file = directory.createTemporaryFile();
         var output = new CheckpointOutput(scope, transfers, file);
         Environment.Lane lane = store.computeLogFraction(shard) > 2
+                        || (hasStarved && run.spec().isHeavy(shard))
                         || schedule.isAwaited(
                                 shard,
                                 Objects.requireNonNull(runners.apply(shard).findLoaded()))
                 ? Environment.Lane.DISK
                 : Environment.Lane.BACKGROUND;
         int resetCount = store.getReplica(shard).getResetCount();
-        pendingByShard.put(shard, new Writing(output));
+        var writing = new Writing(output, lane, scope.getNanos());
+        pendingByShard.put(shard, writing);
         schedule.recordCapture(shard);
         Consumer<Capture> writeCapture = capture -> scope.submit(
                 lane,
@@ -202,6 +224,9 @@ public final class CheckpointWriter {
                     pendingByShard.remove(shard);
                     capture.release().accept(Optional.of(failure));
                     file.discardFile();
+                    if (isStarved(shard, writing)) {
+                        schedule.requestCheckpoint(shard);
+                    }
                     if (!output.isCancelled() && store.getReplica(shard).getResetCount() == resetCount) {
                         handleWriteFailure(failure);
                     }

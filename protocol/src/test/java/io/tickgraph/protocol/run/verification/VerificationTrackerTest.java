@@ -29,12 +29,14 @@ class VerificationTrackerTest implements VerificationTracker.Reports {
     /** The ticks of the second executors, or {@link CommitRule#NO_TICK} while they load. */
     private final int[] secondTicks = {CommitRule.NO_TICK, CommitRule.NO_TICK};
 
-    private final VerificationTracker tracker;
+    private TickWindow window = new TickWindow(Frontier.createInitial(2, new long[0]));
+    private VerificationTracker tracker = createTracker(1000, 0);
 
-    VerificationTrackerTest() {
+    /** {@code replayNanos} is the compute time of tick 1, as after a takeover. */
+    private VerificationTracker createTracker(long stateBytes, long replayNanos) {
         var fixture = new StateFixture();
         long runId = fixture.state.nextRunId();
-        long[] sizes = {1000, 1000};
+        long[] sizes = {stateBytes, stateBytes};
         var spec = new RunSpec(
                 "graph",
                 "{}",
@@ -49,12 +51,15 @@ class VerificationTrackerTest implements VerificationTracker.Reports {
         fixture.applyCommand(new Command.SubmitRun("request", 0, spec, 3, Optional.empty()));
         var proposer =
                 new RunUpdateProposer(services, services, fixture.state, fixture.getRun(fixture.startRun(runId)));
-        var window = new TickWindow(Frontier.createInitial(2, new long[0]));
+        window = new TickWindow(Frontier.createInitial(2, new long[0]));
         for (int tick = 0; tick <= COMPLETED_TICK; tick++) {
             var shard = new Frontier.Shard(getPosition(tick), 0, 0, ShardSet.EMPTY);
-            TickWindows.completeTick(window, new Frontier(tick, new long[0], Collections.nCopies(2, shard), 0, 0, -1));
+            TickWindows.completeTick(
+                    window,
+                    new Frontier(tick, new long[0], Collections.nCopies(2, shard), 0, 0, -1),
+                    tick == 1 ? replayNanos : 0);
         }
-        tracker = new VerificationTracker(services, proposer, window, new CommitRule(window, spec.getPolicy()), this);
+        return new VerificationTracker(services, proposer, window, new CommitRule(window, spec.getPolicy()), this);
     }
 
     @Test
@@ -64,6 +69,15 @@ class VerificationTrackerTest implements VerificationTracker.Reports {
         secondTicks[1] = CommitRule.NO_TICK;
         assertEquals(-1, findLimitAfter(2));
 
+        assertEquals(COMPLETED_TICK, findLimitAfter(1));
+    }
+
+    @Test
+    void passesLostStandbyOfHeavyShardAtOnceAlsoAfterLongReplay() {
+        tracker = createTracker(1L << 30, 20 * SECOND_NANOS);
+        assertEquals(-1, findLimitAfter(5));
+
+        TickWindows.setCommittedTick(window, 0);
         assertEquals(COMPLETED_TICK, findLimitAfter(1));
     }
 
