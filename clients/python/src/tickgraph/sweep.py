@@ -10,8 +10,9 @@ from typing import SupportsIndex
 import pandas as pd
 
 from tickgraph._labels import Labels, Priority
-from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._launcher import PathArgument, resolve_path
 from tickgraph._overrides import Overrides, format_overrides
+from tickgraph._study import run_study
 from tickgraph._tables import read_result_file
 from tickgraph.cluster import Cluster
 from tickgraph.errors import InvalidInputError
@@ -50,6 +51,14 @@ class SweepResults:
     def read_summary(self) -> pd.DataFrame:
         """Returns a row per scenario, counter and outcome, with quantiles and paired differences."""
         return read_result_file(self.directory / "sweep.json", "summary.csv")
+
+    def read_group_summary(self) -> pd.DataFrame:
+        """Like read_summary(), with a row per group of the sweep's report_by."""
+        return read_result_file(self.directory / "sweep.json", "summary-by-group.csv")
+
+    def read_hub_table(self) -> pd.DataFrame:
+        """Returns the hubverse quantiles and samples that the sweep's [hub] describes."""
+        return read_result_file(self.directory / "sweep.json", "hub.csv")
 
     def resample(self, members: Iterable[SupportsIndex], samples: pd.DataFrame | None = None) -> "Ensemble":
         """Selects rows of read_runs() by position, with repetitions. Each gets a new seed, and its row of samples."""
@@ -142,13 +151,7 @@ def run_sweep(
     priority: Priority = "normal",
 ) -> SweepResults:
     """Executes the runs that output_directory lacks, on cluster or else on this machine."""
-    directory = resolve_path(output_directory)
-    arguments = [
-        "sweep",
-        str(resolve_path(sweep_file)),
-        f"--graph={resolve_path(graph_directory)}",
-        f"--output={directory}",
-        *Labels(name, owner, priority).format_options(),
-    ]
-    run_command(arguments + (cluster.command_options if cluster else []), shows_progress=shows_progress)
-    return SweepResults(directory)
+    labels = Labels(name, owner, priority)
+    return SweepResults(
+        run_study("sweep", sweep_file, graph_directory, output_directory, cluster, labels, shows_progress)
+    )
