@@ -34,7 +34,11 @@ import org.jspecify.annotations.Nullable;
  * for their results. Thread-safe.
  */
 final class TaskSession implements AutoCloseable {
-    private static final long POLL_INTERVAL_MILLIS = 100;
+    /** The interval grows with the number of waiting tasks, since only the last result ends a wait of the user. */
+    private static final long MIN_POLL_INTERVAL_MILLIS = 50;
+
+    private static final long MAX_POLL_INTERVAL_MILLIS = 500;
+    private static final long POLL_MILLIS_PER_TASK = 10;
 
     /** Bounds what a worker holds on its heap for each batch. A larger task is submitted alone. */
     private static final long MAX_BATCH_CHARS = 8 << 20;
@@ -154,7 +158,12 @@ final class TaskSession implements AutoCloseable {
 
     private void collectBatch() throws InterruptedException {
         long charCount = 0;
-        SweepRequest.Task task = unsubmittedTasks.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        SweepRequest.Task task = unsubmittedTasks.poll(
+                Math.clamp(
+                        POLL_MILLIS_PER_TASK * resultsByRequestId.size(),
+                        MIN_POLL_INTERVAL_MILLIS,
+                        MAX_POLL_INTERVAL_MILLIS),
+                TimeUnit.MILLISECONDS);
         while (task != null) {
             batch.add(task);
             charCount += Objects.requireNonNull(task.member()).lineage().stream()

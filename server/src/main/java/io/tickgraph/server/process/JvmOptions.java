@@ -71,6 +71,7 @@ public final class JvmOptions {
                         "-XX:ActiveProcessorCount=" + limits.threadCount(),
                         "-XX:+UseParallelGC",
                         "-Xms64m",
+                        "-XX:MaxNewSize=" + 64 * (limits.threadCount() + 1) + "m",
                         "-XX:-UsePerfData",
                         "-Xlog:disable"),
                 Math.max(ChildJvm.MIN_HEAP_BYTES, limits.memoryBytes() / 2),

@@ -45,6 +45,7 @@ public final class TaskProcesses implements TaskRunner, AutoCloseable {
     private final Map<Long, Request> waitingRequests = new LinkedHashMap<>();
     private final Map<Long, Started> startedByExecution = new HashMap<>();
     private Set<Long> yieldingSweepIds = Set.of();
+    private boolean isClosed;
 
     /** Starts at a random value, because the process of a killed worker may still be writing its files. */
     private long lastLocalId = new SecureRandom().nextLong() >>> 2;
@@ -110,16 +111,23 @@ public final class TaskProcesses implements TaskRunner, AutoCloseable {
             if (!residentSweepIds.contains(sweepId)) {
                 processesBySweep.remove(sweepId);
                 resident.process.stopProcess();
-            } else if (yieldingSweepIds.contains(sweepId)) {
-                resident.lastYieldNanos = environment.getNanos();
-                resident.process.lowerPriority();
+            } else if (!resident.process.isIdle()) {
+                updatePriority(sweepId, resident);
             }
         });
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        isClosed = true;
         processesBySweep.values().forEach(resident -> resident.process.stopProcess());
+    }
+
+    /** The exit of a process may follow that of the event loop, which would then halt the worker. */
+    private synchronized void postCallback(Runnable callback) {
+        if (!isClosed) {
+            eventLoop.execute(callback);
+        }
     }
 
     private void dispatchRequests() {
@@ -133,6 +141,9 @@ public final class TaskProcesses implements TaskRunner, AutoCloseable {
         long sweepId = request.execution().sweepId();
         boolean yields = yieldingSweepIds.contains(sweepId);
         GraphRecord graph = request.inputs().graph();
+        if (!processesBySweep.containsKey(sweepId)) {
+            takeOverIdleProcess(sweepId, graph.id());
+        }
         SweepProcess previous = processesBySweep.get(sweepId);
         if (previous != null && !previous.process.hasEnded()) {
             boolean needsPriority = previous.process.isYielding()
@@ -148,14 +159,34 @@ public final class TaskProcesses implements TaskRunner, AutoCloseable {
             previous.process.stopProcess();
         }
         var process = new TaskProcess(
-                eventLoop, command, new TaskProcessMain.LoadGraph(graph, storeDirectory.toString()), yields);
+                this::postCallback, command, new TaskProcessMain.LoadGraph(graph, storeDirectory.toString()), yields);
         var resident = new SweepProcess(process, graph.id(), environment.getNanos());
         processesBySweep.put(sweepId, resident);
         return Optional.of(resident);
     }
 
+    /** Each generation of a calibration is a sweep, which would otherwise load the graph and compile the engine again. */
+    private void takeOverIdleProcess(long sweepId, String graphId) {
+        for (var entry : processesBySweep.entrySet()) {
+            SweepProcess resident = entry.getValue();
+            if (resident.graphId.equals(graphId) && resident.process.isIdle()) {
+                processesBySweep.remove(entry.getKey());
+                processesBySweep.put(sweepId, resident);
+                return;
+            }
+        }
+    }
+
+    private void updatePriority(long sweepId, SweepProcess resident) {
+        if (yieldingSweepIds.contains(sweepId)) {
+            resident.lastYieldNanos = environment.getNanos();
+            resident.process.lowerPriority();
+        }
+    }
+
     private void sendRequest(SweepProcess resident, Request request) {
         TaskMessage.Execution execution = request.execution();
+        updatePriority(execution.sweepId(), resident);
         waitingRequests.remove(execution.id());
         var started = new Started(resident.process, ++lastLocalId);
         startedByExecution.put(execution.id(), started);

@@ -24,7 +24,12 @@ import org.slf4j.LoggerFactory;
 /** Compares the results of a task, replicates the files on which two agree, and records them in the commit log. */
 final class ResultCommitter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultCommitter.class);
-    private static final long COMMIT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
+
+    /** Each command costs all coordinators CPU time, so a sweep that is far from its end has the longer interval. */
+    private static final long MIN_COMMIT_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
+
+    private static final long MAX_COMMIT_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
+    private static final long INTERVAL_NANOS_PER_PENDING_TASK = 5 * MILLISECOND_NANOS;
 
     private final Environment environment;
     private final BlobCatalog blobs;
@@ -146,8 +151,13 @@ final class ResultCommitter {
         }
         resultsBySweep.forEach((sweepId, results) ->
                 commands.add(new Command.ChangeSweep(new SweepChange.AddResults(sweepId, results))));
+        long pendingCount = unproposedChanges.keySet().stream()
+                .mapToLong(task -> task.queue.getPendingCount())
+                .min()
+                .orElse(0);
+        long intervalNanos = Math.clamp(
+                pendingCount * INTERVAL_NANOS_PER_PENDING_TASK, MIN_COMMIT_INTERVAL_NANOS, MAX_COMMIT_INTERVAL_NANOS);
         unproposedChanges.clear();
-        log.propose(
-                new Command.Batch(commands), _ -> environment.schedule(COMMIT_INTERVAL_NANOS, this::proposeChanges));
+        log.propose(new Command.Batch(commands), _ -> environment.schedule(intervalNanos, this::proposeChanges));
     }
 }

@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Fills the slots of a machine: by priority, then for the owner with the smallest share, then for the oldest sweep. */
 final class TaskAssigner {
     /** Short tasks spend most of their time between their last execution and their commit. */
-    private static final int OPEN_TASKS_PER_SLOT = 16;
+    private static final int OPEN_TASKS_PER_SLOT = 32;
 
     private final Environment environment;
     private long nextExecutionId;
