@@ -8,6 +8,7 @@ import io.tickgraph.cli.run.LabelOptions;
 import io.tickgraph.cli.run.StoredGraphCommands;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.FileLocks;
@@ -104,10 +105,9 @@ public final class SweepRunner {
     }
 
     private void checkStateKeys(Sweep sweep, Path outputDirectory) throws IOException {
-        if (cluster.isSpecified()
-                && (sweep.keepsStates() || sweep.earlierDirectory().isPresent())) {
-            throw new InvalidInputException("'keep_states' and 'continue_from' require a sweep without a cluster."
-                    + " On a cluster, continue a run with 'tickgraph fork'");
+        if (cluster.isSpecified() && sweep.keepsStates()) {
+            throw new InvalidInputException(
+                    "'keep_states' requires a sweep without a cluster. Remove it, or --cluster");
         }
         if (sweep.earlierDirectory().isPresent()
                 && Files.exists(outputDirectory)
@@ -163,6 +163,12 @@ public final class SweepRunner {
             OptionalLong taskBytes = usesSeparateRuns || !checkVertexIds(models, store)
                     ? OptionalLong.empty()
                     : TaskEligibility.estimateTaskBytes(sweep, models, storedGraph, client.getClusterStatus());
+            if (taskBytes.isEmpty() && sweep.earlierDirectory().isPresent()) {
+                throw new InvalidInputException(
+                        "On a cluster, 'continue_from' requires runs that execute as tasks, with a"
+                                + " built-in model and at most " + Lineages.MAX_LISTED_ANCESTOR_COUNT
+                                + " ancestors. Run this sweep without a cluster");
+            }
             Results results;
             if (taskBytes.isEmpty()) {
                 results = executeSweep(sweep, models, store, directory, backend, progressBar);

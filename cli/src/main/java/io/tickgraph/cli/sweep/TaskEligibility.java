@@ -1,5 +1,6 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.engine.scenario.Lineages;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.shard.ShardedEngine;
@@ -40,6 +41,7 @@ final class TaskEligibility {
         if (scenarios.stream()
                         .anyMatch(scenario -> scenario.getModelJarSha256().isPresent()
                                 || (scenario.verifiesAll() && machineCount < 2))
+                || !hasEligibleAncestors(sweep)
                 || (double) graph.vertexCount() * tickCount > MAX_PERSON_TICK_COUNT
                 || tickCount * (SUMMARY_VALUE_COUNT + models.getCounterNames().size()) > MAX_COUNTER_VALUE_COUNT
                 // Two executions of so few tasks would leave machines idle that runs can use.
@@ -58,6 +60,18 @@ final class TaskEligibility {
         return fittingCount >= Math.clamp(machineCount, 1, 2) && 2 * fittingCount >= machineCount
                 ? OptionalLong.of(taskBytes)
                 : OptionalLong.empty();
+    }
+
+    /** A task lists the scenarios of all its ancestors, and has no jar. */
+    private static boolean hasEligibleAncestors(Sweep sweep) {
+        return sweep.groups().stream()
+                .flatMap(group -> group.variants().stream())
+                .flatMap(variant -> variant.earlierRuns().stream())
+                .map(run -> run.lineage().values())
+                .allMatch(ancestors -> Lineages.isListed(ancestors.size())
+                        && ancestors.stream()
+                                .allMatch(
+                                        ancestor -> ancestor.getModelJarSha256().isEmpty()));
     }
 
     private static long countMachines(Stream<ClusterStatus.Worker> workers) {

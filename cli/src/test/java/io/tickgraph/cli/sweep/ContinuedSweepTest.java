@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.run.CommandRunner;
+import io.tickgraph.cli.run.TemporaryCluster;
 import io.tickgraph.engine.verify.DirectoryVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,6 +143,22 @@ class ContinuedSweepTest {
         assertTrue(readFile("intact/runs.csv").startsWith("scenario,sample,member,model.transmissions.0.probability,"));
         assertFalse(Files.exists(directory.resolve("recomputed/runs/.states")));
         verifyRuns("intact");
+    }
+
+    @Test
+    void clusterWritesTheSameFilesOrRefuses() throws Exception {
+        runSweep("local", "continue_from = 'study'\nadded_ticks = 4\nmembers = [7, 7, 0]");
+        var runner = new CommandRunner(directory);
+        String options = ".toml --graph graph --cluster cluster --output ";
+
+        try (var _ = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess("sweep local" + options + "remote");
+            runner.assertFailure(2, "execute as tasks", "sweep local" + options + "separate --separate-runs");
+            runner.assertFailure(2, "'keep_states' requires", "sweep study" + options + "kept");
+        }
+
+        runner.assertSameFiles(
+                "local", "remote", "sweep.json", "sweep.csv", "runs.csv", "sweep-weekly.csv", "report.html");
     }
 
     @Test
