@@ -241,6 +241,26 @@ public final class ModelBuilder {
     }
 
     /**
+     * Declares a selection with its own quota in each of {@code strata}, which must not be empty. The class of a vertex is
+     * {@code stratum * classCount} plus its class in the stratum. It also selects in tick 0, before which all fields are 0.
+     * Selections with the same {@code order} give a vertex the same {@link Selection#computeStratumRank}.
+     */
+    public Selection addStratifiedSelection(
+            String name,
+            Trigger trigger,
+            List<Quota> strata,
+            ToIntFunction<VertexState> classifier,
+            RandomStream order) {
+        Quota first = strata.getFirst();
+        var quota = new Quota(0, first.periodTicks(), first.classCount(), first.weights());
+        return registerDeclaration(
+                "selection",
+                name,
+                selections,
+                index -> new Selection(index, name, trigger, quota, classifier, order.key(), strata));
+    }
+
+    /**
      * Declares the random values of one purpose. Use a separate stream for each decision. A fork with another seed has
      * other values, so a property of a vertex needs {@link #addPersistentStream(String)}.
      */

@@ -1,5 +1,7 @@
 package io.tickgraph.api;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -9,10 +11,22 @@ import java.util.function.ToIntFunction;
  *
  * @param classifier returns the class of a vertex after T-1, or {@link #NO_CLASS}. It must depend on the attributes and
  *     fields only, because an engine calls it again only for the vertices that it updates.
+ * @param strata empty, or a quota for each stratum; see {@link ModelBuilder#addStratifiedSelection}. {@code quota} then
+ *     has only their period, class count and weights
  */
 public record Selection(
-        int index, String name, Trigger trigger, Quota quota, ToIntFunction<VertexState> classifier, long key) {
+        int index,
+        String name,
+        Trigger trigger,
+        Quota quota,
+        ToIntFunction<VertexState> classifier,
+        long key,
+        List<Quota> strata) {
     public static final int NO_CLASS = -1;
+
+    /** The limit on {@link #countClasses}. */
+    public static final int MAX_TOTAL_CLASS_COUNT = 1 << 14;
+
     public static final int COHORT_BITS = 10;
     public static final int COHORT_COUNT = 1 << COHORT_BITS;
 
@@ -21,6 +35,31 @@ public record Selection(
     // Their product is 1 modulo COHORT_COUNT.
     private static final int COHORT_FACTOR = 0x2B5;
     private static final int INVERSE_COHORT_FACTOR = 0x39D;
+
+    public Selection {
+        strata = List.copyOf(strata);
+        if ((long) strata.size() * quota.classCount() > MAX_TOTAL_CLASS_COUNT
+                || strata.stream().anyMatch(stratum -> stratum.classCount() != quota.classCount())) {
+            throw new InvalidInputException(
+                    "Selection '" + name + "' requires strata with equal classCount and at most "
+                            + MAX_TOTAL_CLASS_COUNT + " classes in total, found " + strata.size() + " strata");
+        }
+    }
+
+    /** Creates a selection without strata. */
+    public Selection(
+            int index, String name, Trigger trigger, Quota quota, ToIntFunction<VertexState> classifier, long key) {
+        this(index, name, trigger, quota, classifier, key, List.of());
+    }
+
+    public boolean isStratified() {
+        return !strata.isEmpty();
+    }
+
+    /** Returns the number of classes of all strata. */
+    public int countClasses() {
+        return Math.max(1, strata.size()) * quota.classCount();
+    }
 
     /** Returns the cohort of a vertex, a constant hash of its id. */
     public static int computeCohort(long vertexId) {
@@ -58,19 +97,37 @@ public record Selection(
         return (((long) computeCohortRank(tickKey, computeCohort(vertexId)) << COHORT_SHIFT) | low) ^ Long.MIN_VALUE;
     }
 
+    /** Returns the rank in a stratified selection: uniform in 0..2^63-1, and distinct for distinct ids. */
+    public static long computeStratumRank(long tickKey, long vertexId) {
+        // Each step is a bijection on 63 bits.
+        long value = ((vertexId ^ tickKey) * Hashing.GAMMA) & Long.MAX_VALUE;
+        value = ((value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L) & Long.MAX_VALUE;
+        return ((value ^ (value >>> 27)) * 0x94D049BB133111EBL) & Long.MAX_VALUE;
+    }
+
     public long computeTickKey(int tick) {
         return RandomStream.drawWithKey(key, tick);
     }
 
     /** Returns the number of vertices that each class gives in {@code tick}. */
     public long[] allocateCounts(int tick, long[] classSizes) {
-        return quota.allocateCounts(tick, classSizes, RandomStream.toUnitInterval(Hashing.mix64(computeTickKey(tick))));
+        double offset = RandomStream.toUnitInterval(Hashing.mix64(computeTickKey(tick)));
+        long[] counts = new long[classSizes.length];
+        int start = 0;
+        for (Quota stratum : isStratified() ? strata : List.of(quota)) {
+            long[] sizes = Arrays.copyOfRange(classSizes, start, start + stratum.classCount());
+            if (sizes.length > 1 || sizes[0] > 0) { // Most of a large number of strata are empty or inactive.
+                System.arraycopy(stratum.allocateCounts(tick, sizes, offset), 0, counts, start, sizes.length);
+            }
+            start += sizes.length;
+        }
+        return counts;
     }
 
     /** Calls {@link #classifier} and checks its result. */
     public int classifyVertex(VertexState vertex) {
         int classIndex = classifier.applyAsInt(vertex);
-        if (classIndex < NO_CLASS || classIndex >= quota.classCount()) {
+        if (classIndex < NO_CLASS || classIndex >= countClasses()) {
             throw new IllegalArgumentException("Selection '" + name + "' has no class " + classIndex);
         }
         return classIndex;

@@ -25,7 +25,9 @@ class EventMethodTest {
 
     /** Returns one variant for each set of model options, in 3 to 6 shards. */
     static IntStream listVariants() {
-        return IntStream.range(4, 8).map(offset -> Workload.FIRST_EVENT_VARIANT + offset);
+        return IntStream.concat(
+                IntStream.range(4, 8).map(offset -> Workload.FIRST_EVENT_VARIANT + offset),
+                IntStream.of(Workload.FIRST_STRATIFIED_VARIANT + 6));
     }
 
     @Test
@@ -46,6 +48,19 @@ class EventMethodTest {
                 SEED_COUNT,
                 seed -> Simulation.runSeedWithStandbys(
                         seed, Workload.FIRST_EVENT_VARIANT + (int) (seed % Workload.VARIANT_COUNT)));
+
+        assertEquals(Map.of(), sweep.failures());
+    }
+
+    @Test
+    void keepsPromisesWithInputsByStratumUnderRandomFaults() {
+        SeedSweep sweep = SeedSweep.runSeeds(
+                0,
+                SEED_COUNT,
+                seed -> seed % 2 == 0
+                        ? Simulation.runSeed(seed, variant -> Workload.FIRST_STRATIFIED_VARIANT + variant)
+                        : Simulation.runSeedWithStandbys(
+                                seed, Workload.FIRST_STRATIFIED_VARIANT + (int) (seed % Workload.VARIANT_COUNT)));
 
         assertEquals(Map.of(), sweep.failures());
     }

@@ -31,7 +31,7 @@ public final class DeclaredPlan implements GlobalPlan {
     private final int triggersOffset;
     private final int samplesOffset;
     private final int forkFlagOffset;
-    private final List<SelectionState> selections;
+    private final List<SelectionWords> selections;
     private final CensusSection censuses;
     private final GroupSection groups;
     private final long[] emptyContributions;
@@ -46,9 +46,9 @@ public final class DeclaredPlan implements GlobalPlan {
                 declarations.censusGroupCounts(),
                 getSampleOffset(declarations.sampleCounts().size()));
         int offset = censuses.offset() + censuses.groupCounts().size();
-        var states = new ArrayList<SelectionState>();
+        var states = new ArrayList<SelectionWords>();
         for (Selection selection : declarations.selections()) {
-            states.add(new SelectionState(selection, offset));
+            states.add(SelectionWords.createFor(selection, offset));
             offset += states.getLast().getWordCount();
         }
         selections = List.copyOf(states);
@@ -95,7 +95,7 @@ public final class DeclaredPlan implements GlobalPlan {
         return new GlobalsView(this, tick, globals, globals, false);
     }
 
-    public List<SelectionState> getSelections() {
+    public List<SelectionWords> getSelections() {
         return selections;
     }
 
@@ -147,7 +147,9 @@ public final class DeclaredPlan implements GlobalPlan {
     public long[] createInitialGlobals() {
         long[] globals = Arrays.copyOf(emptyContributions, forkFlagOffset + 1);
         publishAggregates(globals);
-        return groups.appendInitialState(globals);
+        long[] initialGlobals = groups.appendInitialState(globals);
+        beginSelections(initialGlobals, 0);
+        return initialGlobals;
     }
 
     @Override
@@ -196,7 +198,7 @@ public final class DeclaredPlan implements GlobalPlan {
                 * ((long) findIncompleteSamples(globals).length * SampleSelection.BIN_COUNT
                         + censuses.countBins(globals)
                         + selections.stream()
-                                .mapToLong(state -> state.countSummands(globals))
+                                .mapToLong(state -> state.estimateTermLength(globals))
                                 .sum());
     }
 
@@ -216,7 +218,7 @@ public final class DeclaredPlan implements GlobalPlan {
             firstBin += SampleSelection.BIN_COUNT;
         }
         firstBin = censuses.applyRound(next, term, firstBin);
-        for (SelectionState state : selections) {
+        for (SelectionWords state : selections) {
             firstBin = state.applyRound(next, term, firstBin);
         }
         return next;
@@ -227,7 +229,7 @@ public final class DeclaredPlan implements GlobalPlan {
         return tick == 0
                 || startsFork(globals)
                 || createView(tick, globals).wakesAllVertices()
-                || selections.stream().anyMatch(state -> state.getTick(globals) != 0);
+                || selections.stream().anyMatch(state -> state.isActive(globals));
     }
 
     @Override

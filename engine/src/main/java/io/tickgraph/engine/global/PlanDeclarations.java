@@ -59,18 +59,23 @@ record PlanDeclarations(
                 isAtEnd ? List.of() : input.readList(index -> readGroupTrigger(input, index));
         List<Selection> selections =
                 isAtEnd ? List.of() : input.readList(index -> readSelection(input, index, triggers));
+        if (input.getRemainingBytes() > 0) {
+            selections = selections.stream()
+                    .map(selection -> replaceQuotas(selection, readCountsByTick(input, selection.quota()), List.of()))
+                    .toList();
+        }
+        List<Integer> censusGroupCounts =
+                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount());
+        if (input.getRemainingBytes() > 0) {
+            selections = selections.stream()
+                    .map(selection -> replaceQuotas(
+                            selection,
+                            selection.quota(),
+                            input.readList(_ -> readCountsByTick(input, readQuota(input)))))
+                    .toList();
+        }
         return new PlanDeclarations(
-                counters,
-                aggregates,
-                triggers,
-                sampleCounts,
-                groupTriggers,
-                input.getRemainingBytes() == 0
-                        ? selections
-                        : selections.stream()
-                                .map(selection -> readCountsByTick(input, selection))
-                                .toList(),
-                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()));
+                counters, aggregates, triggers, sampleCounts, groupTriggers, selections, censusGroupCounts);
     }
 
     byte[] encodeDeclarations() {
@@ -91,14 +96,22 @@ record PlanDeclarations(
         output.writeList(sampleCounts, output::writeVarint);
         output.writeList(groupTriggers, trigger -> writeGroupTrigger(output, trigger));
         output.writeList(selections, selection -> writeSelection(output, selection));
-        // With constant quotas and no census, the bytes are those that release 0.2.0 stored.
-        if (!censusGroupCounts.isEmpty()
+        // Omitting the last empty lists keeps the bytes that releases 0.2.0 and 0.3.0 stored.
+        boolean hasStrata = selections.stream().anyMatch(Selection::isStratified);
+        boolean writesCensuses = hasStrata || !censusGroupCounts.isEmpty();
+        if (writesCensuses
                 || selections.stream()
                         .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
             selections.forEach(selection -> writeCountsByTick(output, selection.quota()));
         }
-        if (!censusGroupCounts.isEmpty()) {
+        if (writesCensuses) {
             output.writeList(censusGroupCounts, groupCount -> output.writeVarint(groupCount));
+        }
+        if (hasStrata) {
+            selections.forEach(selection -> output.writeList(selection.strata(), quota -> {
+                writeQuota(output, quota);
+                writeCountsByTick(output, quota);
+            }));
         }
         return output.copyBytes();
     }
@@ -129,11 +142,9 @@ record PlanDeclarations(
     }
 
     private static void writeSelection(ByteWriter output, Selection selection) {
-        Quota quota = selection.quota();
         output.writeString(selection.name());
-        LongStream.of(selection.trigger().index(), quota.count(), quota.periodTicks(), quota.classCount())
-                .forEach(output::writeVarint);
-        output.writeList(quota.weights(), weight -> writeDouble(output, weight));
+        output.writeVarint(selection.trigger().index());
+        writeQuota(output, selection.quota());
         output.writeSigned(selection.key());
     }
 
@@ -143,13 +154,20 @@ record PlanDeclarations(
                 index,
                 input.readString(),
                 triggers.get(input.readCount(triggers.size() - 1)),
-                new Quota(
-                        input.readVarint(),
-                        input.readCount(),
-                        input.readCount(),
-                        input.readList(_ -> readDouble(input))),
+                readQuota(input),
                 _ -> Selection.NO_CLASS,
                 input.readSigned());
+    }
+
+    /** Omits {@link Quota#countsByTick}. */
+    private static void writeQuota(ByteWriter output, Quota quota) {
+        LongStream.of(quota.count(), quota.periodTicks(), quota.classCount()).forEach(output::writeVarint);
+        output.writeList(quota.weights(), weight -> writeDouble(output, weight));
+    }
+
+    private static Quota readQuota(ByteReader input) {
+        return new Quota(
+                input.readVarint(), input.readCount(), input.readCount(), input.readList(_ -> readDouble(input)));
     }
 
     private static void writeCountsByTick(ByteWriter output, Quota quota) {
@@ -159,19 +177,23 @@ record PlanDeclarations(
         });
     }
 
-    /** Returns {@code selection} with the counts by tick that {@code input} has for it. */
-    private static Selection readCountsByTick(ByteReader input, Selection selection) {
+    /** Returns {@code quota} with the counts by tick that {@code input} has for it. */
+    private static Quota readCountsByTick(ByteReader input, Quota quota) {
         var countsByTick = new TreeMap<Integer, Long>();
         input.readList(_ -> Map.entry(input.readCount(), input.readVarint()))
                 .forEach(entry -> countsByTick.put(entry.getKey(), entry.getValue()));
-        Quota quota = selection.quota();
+        return new Quota(quota.count(), quota.periodTicks(), quota.classCount(), quota.weights(), countsByTick);
+    }
+
+    private static Selection replaceQuotas(Selection selection, Quota quota, List<Quota> strata) {
         return new Selection(
                 selection.index(),
                 selection.name(),
                 selection.trigger(),
-                new Quota(quota.count(), quota.periodTicks(), quota.classCount(), quota.weights(), countsByTick),
+                quota,
                 selection.classifier(),
-                selection.key());
+                selection.key(),
+                strata);
     }
 
     private static void writeDouble(ByteWriter output, double value) {

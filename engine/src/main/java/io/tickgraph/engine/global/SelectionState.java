@@ -7,32 +7,42 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * The words of one selection in the globals, from {@code offset}. Before each tick in which it is active, the first setup
- * round counts each class by cohort, and the second completes a {@link RankWindow} for each class.
+ * The words of a selection without strata. The first setup round counts each class by cohort, and the second completes a {@link RankWindow} for each class.
  *
- * <p>After a change of coordinator, a shard may already have executed the tick, and no longer have the state before it. It
- * then reports the words that it was given instead. So the summands of a round are the counts, a count of such reports, and
+ * <p>The summands of a round are the counts, the number of shards that report the outcome instead, and
  * the halves of the reported words. The items are pairs of a window's offset and a position in it.
  */
-public record SelectionState(Selection selection, int offset) {
+public final class SelectionState extends SelectionWords {
     /** The tick for which vertices are selected; 0 if the selection is inactive. */
     private static final int TICK = 0;
 
     private static final int IS_COUNTED = 1;
     private static final int FIRST_CLASS = 2;
 
+    SelectionState(Selection selection, int offset) {
+        super(selection, offset);
+    }
+
+    @Override
     int getWordCount() {
         return FIRST_CLASS + getClassCount() * RankWindow.WORD_COUNT;
     }
 
     public int getClassCount() {
-        return selection.quota().classCount();
+        return getSelection().quota().classCount();
     }
 
+    @Override
+    public boolean isActive(long[] globals) {
+        return getTick(globals) != 0;
+    }
+
+    @Override
     public int getTick(long[] globals) {
         return (int) globals[offset + TICK];
     }
 
+    @Override
     public long[] copyWords(long[] globals) {
         return Arrays.copyOfRange(globals, offset, offset + getWordCount());
     }
@@ -41,6 +51,7 @@ public record SelectionState(Selection selection, int offset) {
         return new RankWindow(offset + FIRST_CLASS + classIndex * RankWindow.WORD_COUNT);
     }
 
+    @Override
     public boolean needsRound(long[] globals) {
         for (int classIndex = 0; getTick(globals) != 0 && classIndex < getClassCount(); classIndex++) {
             if (!getWindow(classIndex).isComplete(globals)) {
@@ -50,8 +61,8 @@ public record SelectionState(Selection selection, int offset) {
         return false;
     }
 
-    /** Returns the number of this selection's summands in the next round. */
-    int countSummands(long[] globals) {
+    @Override
+    int estimateTermLength(long[] globals) {
         return needsRound(globals) ? getCountLength(globals) + 1 + 2 * getWordCount() : 0;
     }
 
@@ -77,6 +88,7 @@ public record SelectionState(Selection selection, int offset) {
     }
 
     /** Appends the summands that report the final {@code words}. Their 32-bit halves can be summed over all shards. */
+    @Override
     public void appendWords(SetupTerm term, long[] globals, long[] words) {
         term.appendSummands(createCounts(globals));
         term.appendSummands(1);
@@ -85,14 +97,15 @@ public record SelectionState(Selection selection, int offset) {
         }
     }
 
+    @Override
     void beginSelection(long[] globals, TickView view) {
         Arrays.fill(globals, offset, offset + getWordCount(), 0);
-        if (view.isActive(selection.trigger()) && selection.quota().computeTickCount(view.getTick()) > 0) {
+        if (view.isActive(getSelection().trigger()) && getSelection().quota().computeTickCount(view.getTick()) > 0) {
             globals[offset + TICK] = view.getTick();
         }
     }
 
-    /** Applies the merged {@code term}, in which this selection's summands begin at {@code start}. Returns their end. */
+    @Override
     int applyRound(long[] globals, long[] term, int start) {
         if (!needsRound(globals)) {
             return start;
@@ -117,7 +130,7 @@ public record SelectionState(Selection selection, int offset) {
     }
 
     private void applySizes(long[] globals, long[] term, int start) {
-        long tickKey = selection.computeTickKey(getTick(globals));
+        long tickKey = getSelection().computeTickKey(getTick(globals));
         long[][] sizesByRank = new long[getClassCount()][Selection.COHORT_COUNT];
         long[] classSizes = new long[getClassCount()];
         for (int cohort = 0; cohort < Selection.COHORT_COUNT; cohort++) {
@@ -127,7 +140,7 @@ public record SelectionState(Selection selection, int offset) {
                 classSizes[classIndex] += sizesByRank[classIndex][cohortRank];
             }
         }
-        long[] counts = selection.allocateCounts(getTick(globals), classSizes);
+        long[] counts = getSelection().allocateCounts(getTick(globals), classSizes);
         for (int classIndex = 0; classIndex < counts.length; classIndex++) {
             getWindow(classIndex).applySizes(globals, counts[classIndex], sizesByRank[classIndex]);
         }

@@ -4,6 +4,7 @@ import io.tickgraph.api.Selection;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.global.RankWindow;
 import io.tickgraph.engine.global.SelectionState;
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
@@ -12,7 +13,7 @@ import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 
 /** The class of each vertex in one selection, and the size of each class in each cohort. */
-final class CandidateIndex {
+final class CandidateIndex implements SelectionIndex {
     // Approximate costs, relative to reading one word of a scan.
     private static final int COHORT_MEMBER_COST = 5;
     private static final int CLASS_MEMBER_COST = 6;
@@ -36,9 +37,8 @@ final class CandidateIndex {
     private final CohortIndex cohorts;
     private final int classCount;
 
-    final VertexClasses classes;
-
-    final CohortSizes sizes;
+    private final VertexClasses classes;
+    private final CohortSizes sizes;
 
     CandidateIndex(SelectionState state, GraphShard graph, CohortIndex cohorts, NativeArena arena) {
         this.state = state;
@@ -49,12 +49,24 @@ final class CandidateIndex {
         sizes = new CohortSizes(classCount, arena);
     }
 
-    void allocateMemory() {
+    @Override
+    public CheckedState getClasses() {
+        return classes.words;
+    }
+
+    @Override
+    public CheckedState getSizes() {
+        return sizes;
+    }
+
+    @Override
+    public void allocateMemory() {
         classes.words.ensureAllocated();
         sizes.allocateMemory();
     }
 
-    void storeClasses(ColumnCache batch, int[] newClasses) {
+    @Override
+    public void storeClasses(ColumnCache batch, int[] newClasses) {
         Scratch scratch = SCRATCH.get();
         int count = batch.copyBatch(scratch.vertices, scratch.ids);
         int[] previousClasses = scratch.previousClasses;
@@ -81,7 +93,8 @@ final class CandidateIndex {
     }
 
     /** The first round reads only the sizes, and a later one a single cohort per class. */
-    void appendTerm(long[] globals, SetupTerm term) {
+    @Override
+    public void appendTerm(long[] globals, SetupTerm term) {
         long[] counts = state.createCounts(globals);
         if (state.isCounted(globals)) {
             for (int classIndex = 0; classIndex < classCount; classIndex++) {
@@ -95,7 +108,8 @@ final class CandidateIndex {
     }
 
     /** For each class, visits the cohorts that can have a selected vertex, or all its members if that is cheaper. */
-    void appendSelectedVertices(long[] globals, IndexList vertices) {
+    @Override
+    public void appendSelectedVertices(long[] globals, IndexList vertices) {
         long tickKey = computeTickKey(globals);
         for (int classIndex = 0; classIndex < classCount; classIndex++) {
             RankWindow window = state.getWindow(classIndex);
@@ -188,6 +202,6 @@ final class CandidateIndex {
     }
 
     private long computeTickKey(long[] globals) {
-        return state.selection().computeTickKey(state.getTick(globals));
+        return state.getSelection().computeTickKey(state.getTick(globals));
     }
 }

@@ -5,6 +5,8 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.global.SelectionState;
+import io.tickgraph.engine.global.SelectionWords;
+import io.tickgraph.engine.global.StratifiedState;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -19,8 +21,8 @@ import java.util.TreeMap;
 
 /** One selection in one shard. The index is a cache: it is built when first needed, and dropped after the last tick. */
 public final class ShardSelection {
-    private final SelectionState state;
-    private final CandidateIndex index;
+    private final SelectionWords state;
+    private final SelectionIndex index;
 
     // The selected vertices of the current tick, in both forms.
     private final IndexList selectedList = new IndexList();
@@ -31,7 +33,7 @@ public final class ShardSelection {
     private final NavigableMap<Integer, long[]> wordsByTick = new TreeMap<>();
     private boolean isIndexed;
 
-    private ShardSelection(SelectionState state, CandidateIndex index, int vertexCount) {
+    private ShardSelection(SelectionWords state, SelectionIndex index, int vertexCount) {
         this.vertexCount = vertexCount;
         this.state = state;
         this.index = index;
@@ -46,11 +48,14 @@ public final class ShardSelection {
         shardState.addCheckedState("cohorts", cohorts.entries);
         return plan.getSelections().stream()
                 .map(state -> {
-                    var index = new CandidateIndex(state, graph, cohorts, arena);
+                    SelectionIndex index = switch (state) {
+                        case SelectionState whole -> new CandidateIndex(whole, graph, cohorts, arena);
+                        case StratifiedState stratified -> new StratifiedIndex(stratified, graph, arena);
+                    };
                     shardState.addCheckedState(
-                            "classes of selection " + state.selection().name(), index.classes.words);
+                            "classes of selection " + state.getSelection().name(), index.getClasses());
                     shardState.addCheckedState(
-                            "class sizes of selection " + state.selection().name(), index.sizes);
+                            "class sizes of selection " + state.getSelection().name(), index.getSizes());
                     return new ShardSelection(state, index, graph.getVertexCount());
                 })
                 .toArray(ShardSelection[]::new);
@@ -62,7 +67,7 @@ public final class ShardSelection {
      * @return whether the caller must now pass every vertex to {@link #storeClasses}
      */
     public boolean startIndex(long[] globals) {
-        if (isIndexed || state.getTick(globals) == 0) {
+        if (isIndexed || !state.isActive(globals)) {
             return false;
         }
         index.allocateMemory();
@@ -77,7 +82,7 @@ public final class ShardSelection {
 
     /** Returns whether the tick of {@code globals} reads or maintains the index. */
     public boolean isInUse(long[] globals) {
-        return isIndexed || state.getTick(globals) != 0;
+        return isIndexed || state.isActive(globals);
     }
 
     /** Makes the next active tick classify every vertex. */
@@ -87,7 +92,7 @@ public final class ShardSelection {
 
     /** Returns the index of the selection in its model. */
     public int getIndex() {
-        return state.selection().index();
+        return state.getSelection().index();
     }
 
     /** Stores the class of each vertex of the current batch of {@code batch}. */
@@ -117,7 +122,7 @@ public final class ShardSelection {
     /** Finds the selected vertices, before any vertex changes. {@code changesAll} discards the index afterwards. */
     public void beginTick(GlobalsView view, boolean changesAll) {
         selectedList.resize(0);
-        if (state.getTick(view.globals()) != 0) {
+        if (state.isActive(view.globals())) {
             index.appendSelectedVertices(view.globals(), selectedList);
             markSelectedVertices();
             wordsByTick.put(view.tick(), state.copyWords(view.globals()));
@@ -125,8 +130,10 @@ public final class ShardSelection {
                 wordsByTick.pollFirstEntry();
             }
         }
-        isIndexed &=
-                !changesAll && view.tick() < state.selection().trigger().rule().lastTick();
+        // The initialization in tick 0 does not classify its vertices.
+        isIndexed &= !changesAll
+                && view.tick() > 0
+                && view.tick() < state.getSelection().trigger().rule().lastTick();
     }
 
     public void wakeVertices(IndexSet activeVertices) {

@@ -94,7 +94,10 @@ record ModelProgram(
         double vertexBytes = UPDATE_BYTES_PER_VERTEX
                 + (model.selections().isEmpty()
                         ? 0
-                        : Integer.BYTES + model.selections().size())
+                        : Integer.BYTES
+                                + model.selections().stream()
+                                        .mapToInt(selection -> selection.isStratified() ? Short.BYTES : 1)
+                                        .sum())
                 + (model.signalTypes().stream().anyMatch(type -> type.randomWake() != null)
                         ? WAKE_DRAW_BYTES_PER_VERTEX
                         : 0)

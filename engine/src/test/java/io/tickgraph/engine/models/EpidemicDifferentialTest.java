@@ -59,22 +59,29 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
-        compareWithNaiveImplementation(seed, "per_tick", false);
+        compareWithNaiveImplementation(seed, "per_tick", false, false);
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationOfEventMethod(long seed) throws IOException {
-        compareWithNaiveImplementation(seed, "event", false);
+        compareWithNaiveImplementation(seed, "event", false, false);
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithEdgeTimes(long seed) throws IOException {
-        compareWithNaiveImplementation(seed, "event", true);
+        compareWithNaiveImplementation(seed, "event", true, false);
     }
 
-    private void compareWithNaiveImplementation(long seed, String method, boolean hasTimes) throws IOException {
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void equalsNaiveImplementationWithInputsByStratum(long seed) throws IOException {
+        compareWithNaiveImplementation(seed, seed % 4 == 3 ? "per_tick" : "event", false, true);
+    }
+
+    private void compareWithNaiveImplementation(long seed, String method, boolean hasTimes, boolean hasStrata)
+            throws IOException {
         var random = new SplittableRandom(seed);
         var generator = new RandomScenario(
                 random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0, random.nextInt(3) == 0);
@@ -90,6 +97,11 @@ class EpidemicDifferentialTest extends ModelTestBase {
         String disease = generator.generateDisease() + "\ntransmission_method='" + method + "'"
                 + (hasTimes ? "\n" + generator.generateEdgeTimes() : "");
         List<Entry> entries = generateEntries(generator, disease, stageTicks);
+        if (hasStrata) {
+            disease += "\nseeds=" + generator.generateSeedTable();
+            entries.replaceAll(entry -> new Entry(
+                    generator.stratifyCapacity(entry.keys), entry.timeKey, entry.firstTick, entry.isAddedByFork));
+        }
         // In half of the lineages, each fork has another seed.
         IntToLongFunction seedByTick = tick -> seed
                 + seed
@@ -227,7 +239,7 @@ class EpidemicDifferentialTest extends ModelTestBase {
                         "ticks=" + lastTick,
                         "[model]",
                         disease,
-                        "seeds=" + formatList.apply("tick"),
+                        disease.contains("\nseeds=") ? "" : "seeds=" + formatList.apply("tick"),
                         "interventions=" + formatList.apply("start"),
                         "")
                 .replaceAll("\n+", "\n");

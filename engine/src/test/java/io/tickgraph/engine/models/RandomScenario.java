@@ -3,6 +3,7 @@ package io.tickgraph.engine.models;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -156,6 +157,32 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                         : selectOption(
                                 "",
                                 "threshold={" + generateThreshold(!effect.matches(".*(doses|tests)_per_day.*")) + "}"));
+    }
+
+    /** Returns the content of a {@code seeds_file} as a TOML string. */
+    String generateSeedTable() {
+        var table = new StringBuilder("\"tick,region,age,state,variant,count");
+        for (String kind : hasVariants ? List.of("E,", "I,", "I,b", "R,") : List.of("E,", "I,", "R,")) {
+            for (int tick = 0; tick <= LAST_TICK; tick += random.nextInt(1, 12)) {
+                table.append("\\n" + tick + "," + selectOption("1000", "1070") + "," + selectOption("<40", "40+") + ","
+                        + kind + "," + selectOption("1", "2", "4", "30"));
+            }
+        }
+        return table + "\"";
+    }
+
+    /** Returns the {@code keys} of an intervention with a series by stratum in place of its capacity, if it has one. */
+    String stratifyCapacity(String keys) {
+        boolean hasBands = random.nextBoolean();
+        var table = new StringBuilder(hasBands ? "tick,region,age,count" : "tick,sex,count");
+        for (String stratum : hasBands ? List.of("1000,<40", "1000,40+", "1140,40+") : List.of("f", "m")) {
+            for (int tick = random.nextInt(3); tick <= LAST_TICK; tick += random.nextInt(1, 12)) {
+                table.append("\\n" + tick + "," + stratum + "," + selectOption("0", "1", "3", "40"));
+            }
+        }
+        String by = hasBands ? "['region', {attribute='age', breaks=[40]}]" : "'sex'";
+        return keys.replaceFirst(
+                "_per_day=([0-9]+|\"[^\"]*\")", Matcher.quoteReplacement("_per_day=\"" + table + "\", by=" + by));
     }
 
     private String generatePersonFactor() {

@@ -12,15 +12,19 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.Threshold;
+import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexState;
 import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** The samples, censuses and selections of a {@link RandomModel}. */
 final class RandomSubsets {
@@ -53,11 +57,25 @@ final class RandomSubsets {
         selections = RandomGlobals.declareSubset(model, "selection", hasSelections ? 3 : 0, name -> {
             SplittableRandom random = model.createOptionRandom(name);
             Quota quota = createQuota(random);
-            int classDivisor = selectInt(random, 1, 1, 20) * (quota.classCount() + 1);
-            return builder.addSelection(name, builder.addTrigger(name, createRule(random, globals)), quota, vertex -> {
+            int stratumCount = selectInt(model.createOptionRandom(name + " strata"), 0, 0, 0, 1, 7);
+            int classCount = Math.max(1, stratumCount) * quota.classCount();
+            int classDivisor = selectInt(random, 1, 1, 20) * (classCount + 1);
+            Trigger trigger = builder.addTrigger(name, createRule(random, globals));
+            ToIntFunction<VertexState> classifier = vertex -> {
                 int classIndex = Math.floorMod(vertex.getLong(hashField) + vertex.getLong(age), classDivisor);
-                return classIndex < quota.classCount() ? classIndex : Selection.NO_CLASS;
-            });
+                return classIndex < classCount ? classIndex : Selection.NO_CLASS;
+            };
+            List<Quota> strata = IntStream.range(0, stratumCount)
+                    .mapToObj(stratum -> new Quota(
+                            quota.count() >> stratum,
+                            quota.periodTicks(),
+                            quota.classCount(),
+                            quota.weights(),
+                            quota.countsByTick()))
+                    .toList();
+            return strata.isEmpty()
+                    ? builder.addSelection(name, trigger, quota, classifier)
+                    : builder.addStratifiedSelection(name, trigger, strata, classifier, builder.addRandomStream(name));
         });
     }
 

@@ -50,6 +50,10 @@ final class CorruptionTest {
                 "name = 'signal-audit'\nhistory_words = 3",
                 "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false",
                 KernelEquivalenceTest.SEIRS,
+                KernelEquivalenceTest.SEIRS + """
+                        interventions = [{ type = 'vaccination', from = 'S', to = 'R', by = { attribute = 'age', breaks = [2] }, \
+                        doses_per_day = "tick,age,count\\n1,<2,2\\n3,2+,1" }]
+                        """,
                 KernelEquivalenceTest.SEIRS.replace("weight_attribute = false", ""));
     }
 

@@ -39,8 +39,7 @@ record AgeIntervals(
                             + " next age.");
         }
         boolean isAbridged = period == Period.INTERVAL
-                && table.configuration()
-                        .builder()
+                && table.builder()
                         .requireCorrectedRule("the qx of an abridged life table", ScenarioHistory.SECOND_VERSION);
         var probabilities = new TreeMap<Double, Double>();
         for (int index = 0; index < rows.size(); index++) {
@@ -75,7 +74,7 @@ record AgeIntervals(
 
     /** Returns false for a stored run up to scenario version 4, which took that {@code qx} as annual. */
     private boolean readsOpenInterval() {
-        Stage stage = table.configuration().stage();
+        Stage stage = table.stage();
         if (stage.findVersionIn(stage.firstTick()) <= ScenarioHistory.FOURTH_VERSION) {
             return false;
         }
@@ -89,14 +88,12 @@ record AgeIntervals(
 
     /** Returns the first tick since which the lineage has had this table. */
     private int findTableTick() {
-        return table.configuration()
-                .stage()
-                .findChangeTick(model -> Parameters.describeKeys(model.get("demography"), "life_table"));
+        return table.stage().findChangeTick(model -> Parameters.describeKeys(model.get("demography"), "life_table"));
     }
 
     /** Returns the years that the last row's {@code n} gives its {@code qx}; no positive number if it gives none. */
     private double findLastWidth() {
-        Stage stage = table.configuration().stage();
+        Stage stage = table.stage();
         int widthColumn = table.findOptionalColumn("n");
         // In a table of single years, a column of that name may have another meaning.
         boolean hasWidths = widthColumn >= 0

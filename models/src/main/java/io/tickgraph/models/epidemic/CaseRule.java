@@ -90,8 +90,8 @@ record CaseRule(
                 waiting == null
                         ? null
                         : new Capacity(
-                                entry.declareSelection(
-                                        configuration, CAPACITY_KEY, 1, List.of(), new WaitingClassifier(waiting)),
+                                new DailyCapacity(configuration, entry, CAPACITY_KEY, 1, List.of())
+                                        .declareSelection(new WaitingClassifier(waiting)),
                                 waiting));
     }
 

@@ -12,7 +12,7 @@ record Configuration(
 
     /** Returns whether the stage precedes the scenario's own. */
     boolean isAncestor() {
-        return stage.firstTick() <= builder.getParameters().getHistory().getForkTick();
+        return stage.isAncestorIn(builder);
     }
 
     /** Returns whether release 0.1.0 stored the run, whose logs then determine the list of triggers. */

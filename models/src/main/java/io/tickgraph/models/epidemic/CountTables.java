@@ -7,12 +7,9 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
-import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Declares the tables of {@code outputs.counts}. */
 final class CountTables {
@@ -75,40 +72,13 @@ final class CountTables {
     }
 
     private static GroupColumn parseColumn(Parameter element, List<VertexAttribute> attributes) {
-        if (element.getKind() != Parameter.Kind.TABLE) {
-            VertexAttribute attribute = Attributes.parseVertexAttribute(element, attributes);
-            return CurrentAge.isCurrentAge(attribute)
-                    ? GroupColumn.ofInteger(attribute.name(), person -> person.getLong(CurrentAge.FIELD))
-                    : GroupColumn.ofAttribute(attribute);
+        var column = StratumColumn.parseColumn(element, attributes);
+        VertexAttribute attribute = column.attribute();
+        if (column.bands() != null) {
+            return GroupColumn.ofCategory(attribute.name(), column.labels(), column::getValue);
         }
-        VertexAttribute attribute = Attributes.parseVertexAttribute(element.get("attribute"), attributes);
-        Attributes.checkNumeric(element.get("attribute"), attribute);
-        double[] breaks = StratifiedValue.parseBreaks(element.get("breaks"));
-        var bands = new StratifiedValue(
-                attribute,
-                breaks,
-                IntStream.rangeClosed(0, breaks.length).asDoubleStream().toArray());
-        List<String> labels = IntStream.rangeClosed(0, breaks.length)
-                .mapToObj(band -> formatBand(breaks, band, attribute.type() == ValueType.INTEGER))
-                .toList();
-        return GroupColumn.ofCategory(attribute.name(), labels, person -> (long) bands.getValue(person));
-    }
-
-    private static String formatBand(double[] breaks, int band, boolean hasIntegerValues) {
-        if (band == 0) {
-            return "<" + formatNumber(breaks[0]);
-        }
-        String lowerBound = formatNumber(breaks[band - 1]);
-        if (band == breaks.length) {
-            return lowerBound + "+";
-        }
-        return lowerBound
-                + (hasIntegerValues
-                        ? "-" + formatNumber(Math.ceil(breaks[band]) - 1)
-                        : "-<" + formatNumber(breaks[band]));
-    }
-
-    private static String formatNumber(double value) {
-        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+        return CurrentAge.isCurrentAge(attribute)
+                ? GroupColumn.ofInteger(attribute.name(), person -> person.getLong(CurrentAge.FIELD))
+                : GroupColumn.ofAttribute(attribute);
     }
 }

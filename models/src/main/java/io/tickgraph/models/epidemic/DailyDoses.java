@@ -31,12 +31,8 @@ record DailyDoses(Activity activity, Dose dose, Selection selection) implements 
         return new DailyDoses(
                 Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER),
                 dose,
-                entry.declareSelection(
-                        configuration,
-                        CAPACITY_KEY,
-                        priorities.length,
-                        List.of(),
-                        new Eligibility(
+                new DailyCapacity(configuration, entry, CAPACITY_KEY, priorities.length, List.of())
+                        .declareSelection(new Eligibility(
                                 dose.fields().state(),
                                 Eligibility.tabulateStates(entry.stage(), dose.from()),
                                 dose.listExclusions(),

@@ -9,14 +9,19 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.Vertex;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Declares each name once, so that the stages of a lineage share a declaration. */
 final class Declarations {
     private final ModelBuilder builder;
+    private final List<Consumer<Vertex>> checks = new ArrayList<>();
     private final Map<String, Field> fields = new HashMap<>();
     private final Map<String, RandomStream> streams = new HashMap<>();
     private final Map<String, Trigger> triggers = new HashMap<>();
@@ -64,5 +69,14 @@ final class Declarations {
 
     Stream<Timer> listTimers() {
         return timers.values().stream();
+    }
+
+    /** Adds a check of the graph for the first tick; see {@link FilterValues}. */
+    void addCheck(Consumer<Vertex> check) {
+        checks.add(check);
+    }
+
+    List<Consumer<Vertex>> getChecks() {
+        return checks;
     }
 }

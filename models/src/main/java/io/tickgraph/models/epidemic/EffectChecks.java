@@ -77,7 +77,7 @@ final class EffectChecks {
         for (Stage ancestor : stage.listLineage()) {
             changes.addScheduledChanges(
                     ancestor,
-                    seed -> seed.tick() < tick,
+                    seed -> seed.firstTick() < tick,
                     vaccination -> vaccination.parseTicks().firstTick() < tick);
             ancestor.disease().transmissions().forEach(transmission -> contactStates.or(transmission.contact()));
         }
@@ -120,13 +120,12 @@ final class EffectChecks {
             }
             changes.addScheduledChanges(
                     ancestor,
-                    seed -> (seed.tick() > 0 || seed.isPeriodic())
-                            && !(stage.hasFourthVersion() && addsNoVariant(ancestor, seed)),
+                    seed -> seed.occursLater() && !(stage.hasFourthVersion() && addsNoVariant(ancestor, seed)),
                     _ -> true);
             changes.addTransmissions(ancestor);
             sourceStates.or(Cases.findInfectedStates(ancestor.disease()));
-            SeedEntry.listEntries(ancestor).stream()
-                    .filter(seed -> seed.table().get("variant").asStringOr("").equals(variant))
+            SeedEffect.listEffects(ancestor).stream()
+                    .filter(seed -> seed.variant().equals(variant))
                     .forEach(seed -> sourceStates.set(seed.state()));
             ancestor.disease().transmissions().forEach(transmission -> exposedStates.or(transmission.from()));
         }
@@ -134,9 +133,9 @@ final class EffectChecks {
     }
 
     /** Returns whether {@code seed} moves uninfected people, whom it gives no variant unless its state implies one. */
-    private static boolean addsNoVariant(Stage stage, SeedEntry seed) {
+    private static boolean addsNoVariant(Stage stage, SeedEffect seed) {
         int initialState = stage.disease().initialState();
-        return !seed.table().get("variant").isPresent()
+        return seed.variant().isEmpty()
                 && seed.from().get(initialState)
                 && seed.state() != initialState
                 && !Cases.findSusceptibleStates(stage.disease()).get(seed.state());

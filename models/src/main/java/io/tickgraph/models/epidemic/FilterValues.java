@@ -46,6 +46,7 @@ record FilterValues(List<Consumer<Vertex>> checks) {
             checks.add(declareValueCheck(configuration.builder(), List.copyOf(values.values())));
         }
         checks.addAll(SeriesGroups.declareChecks(configuration));
+        checks.addAll(configuration.declarations().getChecks());
         return new FilterValues(List.copyOf(checks));
     }
 
@@ -106,8 +107,11 @@ record FilterValues(List<Consumer<Vertex>> checks) {
                 .filter(DailyDoses::isUsedBy)
                 .flatMap(table -> Parameters.getElements(table.get("priority")).stream());
         return Stream.concat(
-                        Stream.of("seeds", "interventions", "schedules")
-                                .flatMap(key -> stage.model().get(key).asList().stream())
+                        Stream.of(
+                                        SeedEntry.listTables(stage.model()),
+                                        stage.model().get("interventions").asList(),
+                                        stage.model().get("schedules").asList())
+                                .flatMap(List::stream)
                                 .map(table -> table.get("where")),
                         priorities)
                 .toList();

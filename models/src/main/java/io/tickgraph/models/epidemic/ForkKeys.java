@@ -17,7 +17,7 @@ final class ForkKeys {
             immunity.protection immunity.severe_protection variants.severity
             transitions.dwell transitions.severe
             demography.birth_delay demography.birth_state demography.by demography.life_table demography.mortality
-            interventions.contact_probability interventions.delay interventions.doses_per_day interventions.efficacy
+            interventions.by interventions.contact_probability interventions.delay interventions.doses_per_day interventions.efficacy
             interventions.priority interventions.probability interventions.rollout interventions.sensitivity
             interventions.source interventions.specificity interventions.states interventions.tests_per_day
             interventions.weights
@@ -76,7 +76,11 @@ final class ForkKeys {
     }
 
     private static List<Parameter> listTables(Parameter parameter) {
-        return parameter.getKind() == Parameter.Kind.LIST ? parameter.asList() : List.of(parameter);
+        return switch (parameter.getKind()) {
+            case LIST -> parameter.asList();
+            case STRING -> List.of(); // The content of seeds_file has no keys.
+            default -> List.of(parameter);
+        };
     }
 
     private static void checkKey(Parameter table, String prefix, String key, List<Parameter> parentTables) {

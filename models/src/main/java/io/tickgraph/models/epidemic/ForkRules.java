@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * converted. {@link ForkKeys} classifies the keys.
  *
  * <p>Further refusals precede the declarations that depend on them: those of {@link Demography}, {@link Variants}, {@link
- * Counters}, {@link DoseRecords}, {@link SeedParser}, {@link FactorStreams}, {@link InheritedInfectivity} and {@link
+ * Counters}, {@link DoseRecords}, {@link SeedParser}, {@link SeedTable}, {@link FactorStreams}, {@link InheritedInfectivity} and {@link
  * CountedSignals}. {@link io.tickgraph.api.ModelDefinition#checkForkOf} compares the columns of the outputs.
  */
 record ForkRules(Stage stage, Stage parent) {
@@ -99,8 +99,8 @@ record ForkRules(Stage stage, Stage parent) {
         for (Stage ancestor : parent.listLineage()) {
             changes.addLaterChanges(ancestor);
             sourceStates.or(Cases.findInfectedStates(ancestor.disease()));
-            SeedEntry.listEntries(ancestor).stream()
-                    .filter(seed -> seed.table().get("variant").isPresent())
+            SeedEffect.listEffects(ancestor).stream()
+                    .filter(seed -> !seed.variant().isEmpty())
                     .forEach(seed -> sourceStates.set(seed.state()));
         }
         return changes.findReachable(sourceStates.stream(), Cases.findSusceptibleStates(parent.disease()));

@@ -3,7 +3,9 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Attribute;
 import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
@@ -12,15 +14,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the columns of a table that the scenario has inlined from a key that ends in {@code _file}. */
-record InputTable(Configuration configuration, Parameter source, List<String> header, List<Row> rows) {
+record InputTable(ModelBuilder builder, Stage stage, Parameter source, List<String> header, List<Row> rows) {
     /** A double holds every integer below this value. */
     private static final double EXACT_INTEGER_LIMIT = 0x1p53;
+
+    private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,18}");
 
     record Row(Parameter source, DataTable.Row data) {
         String getText(int column) {
@@ -40,6 +45,29 @@ record InputTable(Configuration configuration, Parameter source, List<String> he
             return value;
         }
 
+        /** A count written as 5.000 could be 5 or 5000 in any file. */
+        long parseCount(int column) {
+            double count = getNumber(column);
+            String text = getText(column);
+            if (!(count >= 0 && count <= Quota.MAX_COUNT)
+                    || count != Math.rint(count)
+                    || (text.endsWith(".000") && text.matches("[1-9][0-9]{0,2}\\.000"))) {
+                throw createError("expected an integer in 0.." + Quota.MAX_COUNT
+                        + " without thousands separators, found '" + text + "'");
+            }
+            return (long) count;
+        }
+
+        /** Returns the index of the field in {@code names}, which an error message calls {@code description}. */
+        int parseName(int column, String description, List<String> names) {
+            int[] indexes = findMatches(names, getText(column));
+            if (indexes.length != 1) {
+                throw createError("expected one of the " + description + " " + Parameters.formatNames(names)
+                        + ", found '" + getText(column) + "'");
+            }
+            return indexes[0];
+        }
+
         InvalidInputException createNumberError(int column, String expected) {
             boolean isAmbiguous =
                     Double.isNaN(getNumber(column)) && getText(column).matches("[0-9]+[.,][0-9.,]+");
@@ -57,9 +85,14 @@ record InputTable(Configuration configuration, Parameter source, List<String> he
 
     /** The header is the line that has one of {@code knownColumnNames}. */
     static InputTable parseTable(Configuration configuration, Parameter source, String... knownColumnNames) {
+        return parseTable(configuration.builder(), configuration.stage(), source, knownColumnNames);
+    }
+
+    static InputTable parseTable(ModelBuilder builder, Stage stage, Parameter source, String... knownColumnNames) {
         DataTable table = source.asTable(List.of(knownColumnNames));
         return new InputTable(
-                configuration,
+                builder,
+                stage,
                 source,
                 table.columnNames(),
                 table.rows().stream().map(row -> new Row(source, row)).toList());
@@ -67,7 +100,7 @@ record InputTable(Configuration configuration, Parameter source, List<String> he
 
     /** Returns whether an ambiguous table is refused. That of a stored run or of a fork's ancestor must still load. */
     boolean refusesAmbiguity() {
-        return configuration.builder().isSubmittedAfter(ScenarioHistory.SECOND_VERSION) && !configuration.isAncestor();
+        return builder.isSubmittedAfter(ScenarioHistory.SECOND_VERSION) && !stage.isAncestorIn(builder);
     }
 
     /** Returns the index of the one column that has any of {@code names}. */
@@ -115,8 +148,8 @@ record InputTable(Configuration configuration, Parameter source, List<String> he
         }
         int groupColumn = groupBy == null ? -1 : findColumn(groupBy.name());
         Stream.<Attribute>concat(
-                        configuration.stage().attributes().stream(),
-                        Stream.ofNullable(configuration.stage().layers().attribute()))
+                        stage.attributes().stream(),
+                        Stream.ofNullable(stage.layers().attribute()))
                 .flatMapToInt(attribute -> IntStream.of(findMatches(header, attribute.name())))
                 .filter(column -> column != groupColumn && !usedColumns.contains(column))
                 .findFirst()
@@ -141,11 +174,11 @@ record InputTable(Configuration configuration, Parameter source, List<String> he
                         Collectors.toList()));
     }
 
-    private static long parseGroup(Row row, int column, VertexAttribute attribute) {
+    static long parseGroup(Row row, int column, VertexAttribute attribute) {
         String text = row.getText(column);
         if (attribute.type() == ValueType.INTEGER) {
             double number = row.getNumber(column);
-            if (text.matches("-?[0-9]{1,18}")) {
+            if (INTEGER.matcher(text).matches()) {
                 return Long.parseLong(text);
             }
             if (number == Math.rint(number) && Math.abs(number) < EXACT_INTEGER_LIMIT) {

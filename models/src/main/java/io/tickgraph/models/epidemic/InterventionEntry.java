@@ -1,14 +1,9 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.Quota;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Selection;
-import io.tickgraph.api.TriggerRule;
-import io.tickgraph.api.VertexState;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** One element of {@code interventions}. Its {@code index} identifies its random values. */
@@ -92,23 +87,6 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
 
     boolean isTargeted() {
         return table.get("where").isPresent() || table.get("compliance").isPresent();
-    }
-
-    /** Declares the selection of up to {@code key} people per day; {@code weights} is empty for priority classes. */
-    Selection declareSelection(
-            Configuration configuration,
-            String key,
-            int classCount,
-            List<Double> weights,
-            ToIntFunction<VertexState> classifier) {
-        Quota quota = DailyCapacity.parseQuota(configuration, table.get(key), classCount, weights);
-        return configuration
-                .builder()
-                .addSelection(
-                        "interventions." + index,
-                        Activity.declareTrigger(configuration, this, TriggerRule.Wake.NEVER),
-                        quota,
-                        classifier);
     }
 
     /** Refuses a threshold by group, since eligibility for the capacity {@code key} cannot depend on it. */

@@ -1,7 +1,6 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import java.math.BigInteger;
@@ -31,7 +30,7 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                 .collect(Collectors.groupingBy(
                         entry -> describeSeed(entry.table), Collectors.toCollection(ArrayDeque::new)));
         var entries = new ArrayList<SeedEntry>();
-        for (Parameter table : stage.model().get("seeds").asList()) {
+        for (Parameter table : listTables(stage.model())) {
             int index = entries.size();
             SeedEntry unchanged = parent == null
                     ? null
@@ -57,6 +56,13 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                     Parameters.parseName(table.get("state"), stage.disease().states())));
         }
         return List.copyOf(entries);
+    }
+
+    /** Returns the elements of {@code seeds}, or none if it is the content of {@code seeds_file}. */
+    static List<Parameter> listTables(Parameter model) {
+        return model.get("seeds").getKind() == Parameter.Kind.STRING
+                ? List.of()
+                : model.get("seeds").asList();
     }
 
     static String describeSeed(Parameter table) {
@@ -102,43 +108,15 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
     }
 
     Seeding.Seed createSeed(Configuration configuration, Predicate<Vertex> selected) {
-        Parameter variant = table.get("variant");
-        List<String> names = Variants.parseNames(configuration.stage());
-        boolean infects = variant.isPresent() || (!names.isEmpty() && hasDefaultVariant(configuration));
-        return new Seeding.Seed(
-                parseTicks(configuration.stage().calendar()),
-                selected,
-                from,
-                infects
-                        ? StateChange.encodeVariant(
-                                state, variant.isPresent() ? Parameters.parseName(variant, names) : 0)
-                        : state,
-                findProgressionSources(configuration.stage()));
-    }
-
-    private BitSet findProgressionSources(Stage stage) {
-        var sources = new BitSet();
-        if (stage.hasFourthVersionIn(0)) {
-            BitSet infected = Cases.findInfectedStates(stage.disease());
-            stage.disease().transitions().stream()
-                    .filter(transition ->
-                            transition.to() == state && infected.get(state) && infected.get(transition.from()))
-                    .forEach(transition -> sources.set(transition.from()));
+        if (table.get("variant").isPresent()) {
+            var _ = Parameters.parseName(table.get("variant"), Variants.parseNames(configuration.stage()));
         }
-        return sources;
+        return createEffect()
+                .createSeed(configuration, parseTicks(configuration.stage().calendar()), selected);
     }
 
-    /** Returns whether the seed's state implies a present or past infection. */
-    private boolean hasDefaultVariant(Configuration configuration) {
-        Disease disease = configuration.stage().disease();
-        return Cases.findInfectedStates(disease).get(state)
-                || (Cases.findRecoveredStates(disease).get(state)
-                        && !Demography.parseDeadStates(configuration.stage()).get(state)
-                        && configuration
-                                .builder()
-                                .requireCorrectedRule(
-                                        "the default 'variant' of a seed into a recovered state",
-                                        ScenarioHistory.SECOND_VERSION));
+    SeedEffect createEffect() {
+        return new SeedEffect(from, state, table.get("variant").asStringOr(""), tick, tick > 0 || isPeriodic());
     }
 
     /** Returns whether another entry may select the same person in the same tick. */

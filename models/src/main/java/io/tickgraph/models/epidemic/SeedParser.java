@@ -82,6 +82,10 @@ final class SeedParser {
             }
         });
         seeds.addAll(periodicSeeds);
+        SeedTable table = configuration.stage().seedTable();
+        if (table != null) {
+            seeds.addAll(TableSeeds.declareSeeds(configuration, table));
+        }
         return new Seeding(
                 new TickCache<>(tick -> seeds.stream()
                         .filter(seed -> SeedEntry.occursIn(seed.ticks(), tick))
@@ -100,7 +104,7 @@ final class SeedParser {
                 && configuration
                                 .stage()
                                 .findChangeTick(model -> entry.index()
-                                        < model.get("seeds").asList().size())
+                                        < SeedEntry.listTables(model).size())
                         < firstTick;
         boolean isPast = entry.isNew() && lastTick < firstTick && !isEnded;
         boolean hasForkDefault = entry.tick() > 0 && !entry.table().get("tick").isPresent();

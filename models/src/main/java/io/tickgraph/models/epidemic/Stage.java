@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One scenario of a run's lineage. A run that is no fork has a single stage.
  *
  * @param firstTick the first tick that runs under {@code model}
+ * @param seedTable null without {@code seeds_file}
  * @param inheritedValues the results of {@link #computeInherited}
  */
 record Stage(
@@ -29,6 +30,7 @@ record Stage(
         Layers layers,
         Disease disease,
         Calendar calendar,
+        @Nullable SeedTable seedTable,
         Map<Object, Object> inheritedValues) {
     /** Returns the stage of the scenario itself. Consecutive ancestors before the parent share a stage if their models are equal. */
     static Stage parseLineage(ModelBuilder builder) {
@@ -39,11 +41,11 @@ record Stage(
         for (int index = 0; index < ancestors.size(); index++) {
             Parameter model = ancestors.get(index).parameters();
             if (parent == null || index == ancestors.size() - 1 || !parent.isContinuedBy(model)) {
-                parent = parseStage(parent, firstTick, model, builder.getGraph(), true);
+                parent = parseStage(parent, firstTick, model, builder, true);
             }
             firstTick = ancestors.get(index).lastTick() + 1;
         }
-        return parseStage(parent, firstTick, builder.getParameters(), builder.getGraph(), false);
+        return parseStage(parent, firstTick, builder.getParameters(), builder, false);
     }
 
     @SuppressWarnings("ReferenceEquality") // Consecutive ancestors with equal tables share an instance.
@@ -52,7 +54,8 @@ record Stage(
     }
 
     private static Stage parseStage(
-            @Nullable Stage parent, int firstTick, Parameter model, GraphSchema graph, boolean isAncestor) {
+            @Nullable Stage parent, int firstTick, Parameter model, ModelBuilder builder, boolean isAncestor) {
+        GraphSchema graph = builder.getGraph();
         List<VertexAttribute> attributes = CurrentAge.replaceAge(model, graph);
         Layers layers = Layers.parseLayers(model, graph);
         // A comparison reads every key, which would hide an unknown one of the scenario itself.
@@ -69,7 +72,19 @@ record Stage(
             throw model.get("start_date")
                     .createError("a fork must keep the start_date and ticks_per_day of its parent");
         }
-        return new Stage(parent, firstTick, model, attributes, layers, disease, calendar, new HashMap<>());
+        var stage = new Stage(parent, firstTick, model, attributes, layers, disease, calendar, null, new HashMap<>());
+        SeedTable seedTable = isAncestor
+                        && parent != null
+                        && parent.seedTable != null
+                        && Parameters.areEqual(model.get("seeds"), parent.model.get("seeds"))
+                ? parent.seedTable
+                : SeedTable.parseTable(builder, stage);
+        return new Stage(parent, firstTick, model, attributes, layers, disease, calendar, seedTable, new HashMap<>());
+    }
+
+    /** Returns whether this stage precedes that of the scenario of {@code builder}. */
+    boolean isAncestorIn(ModelBuilder builder) {
+        return firstTick <= builder.getParameters().getHistory().getForkTick();
     }
 
     /** Returns the ancestors, earliest first, and this stage. */

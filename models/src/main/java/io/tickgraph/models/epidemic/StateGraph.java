@@ -18,10 +18,10 @@ final class StateGraph {
 
     /** Adds the transitions of {@code stage}, and those of its seeds and vaccinations that the filters accept. */
     void addScheduledChanges(
-            Stage stage, Predicate<SeedEntry> seedFilter, Predicate<InterventionEntry> vaccinationFilter) {
+            Stage stage, Predicate<SeedEffect> seedFilter, Predicate<InterventionEntry> vaccinationFilter) {
         List<String> states = stage.disease().states();
         stage.disease().transitions().forEach(transition -> addChange(transition.from(), transition.to()));
-        SeedEntry.listEntries(stage).stream().filter(seedFilter).forEach(seed -> addChange(seed.from(), seed.state()));
+        SeedEffect.listEffects(stage).stream().filter(seedFilter).forEach(seed -> addChange(seed.from(), seed.state()));
         InterventionEntry.listEntries(stage, "vaccination").stream()
                 .filter(vaccinationFilter)
                 .map(InterventionEntry::table)
@@ -33,7 +33,7 @@ final class StateGraph {
 
     /** Adds all changes of {@code stage} that can occur after tick 0. */
     void addLaterChanges(Stage stage) {
-        addScheduledChanges(stage, seed -> seed.tick() > 0 || seed.isPeriodic(), _ -> true);
+        addScheduledChanges(stage, SeedEffect::occursLater, _ -> true);
         addTransmissions(stage);
     }
 

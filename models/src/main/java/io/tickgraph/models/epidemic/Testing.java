@@ -99,12 +99,8 @@ record Testing(
         Field stateField = configuration.fields().state();
         return new Campaign(
                 Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER),
-                entry.declareSelection(
-                        configuration,
-                        CAPACITY_KEY,
-                        classWeights.size(),
-                        classWeights,
-                        new Eligibility(
+                new DailyCapacity(configuration, entry, CAPACITY_KEY, classWeights.size(), classWeights)
+                        .declareSelection(new Eligibility(
                                 stateField,
                                 classes,
                                 List.of(new Eligibility.Exclusion(diagnosed, 1)),

@@ -34,7 +34,7 @@ record TickColumn(InputTable table, int index) {
         return steps;
     }
 
-    private long parseTick(InputTable.Row row) {
+    long parseTick(InputTable.Row row) {
         String text = row.getText(index);
         Optional<String> date = TickCalendar.normalizeDate(text);
         if (date.isPresent()) {
@@ -43,8 +43,7 @@ record TickColumn(InputTable table, int index) {
         if (table.header().get(index).equalsIgnoreCase("date")) {
             Matcher numericDate = NUMERIC_DATE.matcher(text);
             if (numericDate.matches()
-                    && table.configuration()
-                            .builder()
+                    && table.builder()
                             .requireCorrectedRule(
                                     "a date such as 20200316 in a series", ScenarioHistory.SECOND_VERSION)) {
                 return convertText(row, numericDate.replaceFirst("$1-$2-$3"));
@@ -61,7 +60,6 @@ record TickColumn(InputTable table, int index) {
     }
 
     private long convertText(InputTable.Row row, String text) {
-        return TickCalendar.parseTick(
-                text, table.configuration().stage().calendar().dates(), row::createError);
+        return TickCalendar.parseTick(text, table.stage().calendar().dates(), row::createError);
     }
 }

@@ -124,6 +124,7 @@ class ForkPropertyTest {
             isolation.factor=0.5
             isolation.layers='work'
             schedules.0.by='region'; schedules.0.series="tick,region,factor\\n3,0,0.2"
+            interventions.3.by='region'; interventions.3.doses_per_day="tick,region,count\\n0,0,2\\n3,1,4"
             schedules.0.end=6
             schedules.0.hours={min=3, max=9}
             schedules.0.layers='school'

@@ -46,8 +46,9 @@ public final class NaiveEpidemic {
     public TickOutput executeTick() {
         int tick = nextTick++;
 
-        Map<Person, JsonNode> seeds =
-                NaiveSeeds.selectPeople(Keys.listElements(model.path("seeds")), draws, people, tick);
+        Map<Person, JsonNode> seeds = model.path("seeds").isTextual()
+                ? NaiveSeeds.selectByTable(model, draws, people, tick)
+                : NaiveSeeds.selectPeople(Keys.listElements(model.path("seeds")), draws, people, tick);
         var rows = new TreeSet<String>();
         int weekday = new NaiveSchedules(model).getWeekday(tick);
         interventions.forEach(intervention -> intervention.beginTick(tick, weekday, rows));

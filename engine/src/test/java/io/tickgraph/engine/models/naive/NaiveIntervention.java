@@ -1,12 +1,14 @@
 package io.tickgraph.engine.models.naive;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that all interventions share, and the selection of the people whom one reaches. */
@@ -66,14 +68,36 @@ final class NaiveIntervention {
     }
 
     private List<Person> selectPeople(int tick) {
-        int countPerDay = readCapacity(keys.path("doses_per_day"), tick)
-                + readCapacity(keys.path("tests_per_day"), tick)
-                + readCapacity(keys.path("cases_per_day"), tick);
-        var selection = NaiveSelection.createForTick(
-                draws, name, countPerDay, model.path("ticks_per_day").asInt(1), tick);
+        JsonNode capacity = Stream.of("doses_per_day", "tests_per_day", "cases_per_day")
+                .filter(keys::has)
+                .map(keys::get)
+                .findFirst()
+                .orElse(keys.path("doses_per_day"));
+        List<Map<String, String>> rows = capacity.isTextual()
+                ? NaiveTable.parseRows(capacity)
+                : List.of(Map.of("tick", "0", "count", Integer.toString(capacity.asInt())));
+        var selected = new ArrayList<Person>();
+        people.stream()
+                .collect(Collectors.groupingBy(person -> NaiveTable.selectRows(rows, person)))
+                .forEach((series, members) -> {
+                    var selection = NaiveSelection.createForTick(
+                            draws,
+                            name,
+                            readCapacity(series, tick),
+                            model.path("ticks_per_day").asInt(1),
+                            tick);
+                    if (keys.has("by")) {
+                        selection = NaiveSelection.createForStratum(draws, name + ".order", selection.count(), tick);
+                    }
+                    selected.addAll(selectMembers(selection, members, tick));
+                });
+        return selected;
+    }
+
+    private List<Person> selectMembers(NaiveSelection selection, List<Person> members, int tick) {
         if (keys.has("tests_per_day")) {
             return selection.selectByWeight(
-                    people.stream()
+                    members.stream()
                             .filter(person -> !person.isDead()
                                     && includesPerson(person)
                                     && !person.isDiagnosed
@@ -84,8 +108,8 @@ final class NaiveIntervention {
                             : 1);
         }
         List<Person> candidates = keys.has("cases_per_day")
-                ? List.copyOf(reachedPeople)
-                : people.stream()
+                ? members.stream().filter(reachedPeople::contains).toList()
+                : members.stream()
                         .filter(person -> !person.isDead()
                                 && includesPerson(person)
                                 && Keys.allowsName(keys.path("from"), person.state)
@@ -97,17 +121,12 @@ final class NaiveIntervention {
                 keys.has("priority") ? Keys.listElements(keys.get("priority")) : List.of(keys.path("priority")));
     }
 
-    /** A series has the columns tick and count, and its ticks ascend. */
-    private static int readCapacity(JsonNode capacity, int tick) {
-        return capacity.isTextual()
-                ? capacity.asText()
-                        .lines()
-                        .skip(1)
-                        .map(line -> line.split(",", -1))
-                        .filter(row -> Integer.parseInt(row[0]) <= tick)
-                        .mapToInt(row -> Integer.parseInt(row[1]))
-                        .reduce(0, (_, later) -> later)
-                : capacity.asInt();
+    /** The ticks of {@code series} ascend. */
+    private static int readCapacity(List<Map<String, String>> series, int tick) {
+        return series.stream()
+                .filter(row -> NaiveTable.getInteger(row, "tick") <= tick)
+                .mapToInt(row -> NaiveTable.getInteger(row, "count"))
+                .reduce(0, (_, later) -> later);
     }
 
     private String getGroup(Person person) {

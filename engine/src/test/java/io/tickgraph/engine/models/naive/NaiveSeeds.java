@@ -3,6 +3,8 @@ package io.tickgraph.engine.models.naive;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -71,6 +73,33 @@ final class NaiveSeeds {
             }
         }
         return selection.seedsByPerson;
+    }
+
+    /** The rows of {@code seeds_file} must be in the order of their states and variants. */
+    static Map<Person, JsonNode> selectByTable(JsonNode model, Draws draws, List<Person> people, int tick) {
+        var seedsByPerson = new HashMap<Person, JsonNode>();
+        for (Map<String, String> row : NaiveTable.parseRows(model.get("seeds"))) {
+            ObjectNode seed = JsonNodeFactory.instance.objectNode().put("state", row.get("state"));
+            if (!row.getOrDefault("variant", "").isEmpty()) {
+                seed.put("variant", row.get("variant"));
+            }
+            List<Person> candidates = people.stream()
+                    .filter(person -> NaiveTable.getInteger(row, "tick") == tick
+                            && !NaiveTable.selectRows(List.of(row), person).isEmpty()
+                            && !seedsByPerson.containsKey(person)
+                            && (tick == 0 || isSusceptible(model, person)))
+                    .toList();
+            NaiveSelection.createForStratum(draws, "seeds_file", 0, tick)
+                    .sortByRank(candidates)
+                    .limit(NaiveTable.getInteger(row, "count"))
+                    .forEach(person -> seedsByPerson.put(person, seed));
+        }
+        return seedsByPerson;
+    }
+
+    private static boolean isSusceptible(JsonNode model, Person person) {
+        return Keys.listElements(model.get("transmissions")).stream()
+                .anyMatch(transmission -> Keys.allowsName(transmission.get("from"), person.state));
     }
 
     private static String formatStreamName(List<JsonNode> seeds, int index) {

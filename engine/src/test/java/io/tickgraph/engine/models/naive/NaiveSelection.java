@@ -12,10 +12,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Selects the people for a daily capacity. Only the random order is taken from the API. */
-record NaiveSelection(long tickKey, int count) {
+record NaiveSelection(long tickKey, int count, boolean isStratified) {
     static NaiveSelection createForTick(Draws draws, String name, int countPerDay, int ticksPerDay, int tick) {
         int count = tick == 0 ? 0 : countPerDay * (tick + 1) / ticksPerDay - countPerDay * tick / ticksPerDay;
-        return new NaiveSelection(Draws.mixKey(draws.deriveKey("selection:" + name, tick), tick), count);
+        return new NaiveSelection(Draws.mixKey(draws.deriveKey("selection:" + name, tick), tick), count, false);
+    }
+
+    static NaiveSelection createForStratum(Draws draws, String streamName, int count, int tick) {
+        return new NaiveSelection(Draws.mixKey(draws.deriveKey("stream:" + streamName, tick), tick), count, true);
     }
 
     List<Person> selectByPriority(List<Person> candidates, List<JsonNode> priorities) {
@@ -51,7 +55,10 @@ record NaiveSelection(long tickKey, int count) {
         return selected;
     }
 
-    private Stream<Person> sortByRank(List<Person> people) {
-        return people.stream().sorted(Comparator.comparingLong(person -> Selection.computeRank(tickKey, person.id)));
+    Stream<Person> sortByRank(List<Person> people) {
+        return people.stream()
+                .sorted(Comparator.comparingLong(person -> isStratified
+                        ? Selection.computeStratumRank(tickKey, person.id)
+                        : Selection.computeRank(tickKey, person.id)));
     }
 }
