@@ -157,6 +157,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [Repairing heavy replicas](repair-throttle.md)
 - [Which machines share a shard](replica-sets.md)
 - [Few and punctual primaries](primary-machines.md)
+- [Late machines at the start and after a pause](late-machines.md)
 - [In-sync sets without the commit log](replica-verification.md)
 - [Run-ahead](run-ahead.md)
 - [Which machines concurrent runs get](run-placement.md)

@@ -47,7 +47,7 @@ and to a ring (a takeover adds a machine). But a run on all machines then puts a
 The replay agreed, by 1 to 7% for 300 and 700 core-ms. Concentration now copies about 600 files in the background instead of 200.
 
 **Starting on half of the machines.** With two executions, half seemed nearly right for any work. But the first 30 ticks take 3,000 to 5,000 core-ms in new JVMs. The planner believed that,
-spread the run, and concentrated it again 6 s later; the first 100 ticks took 194 ms each against 101, and the whole run 41 against 31. Runs now start on all machines, and the
+spread the run, and concentrated it again 6 s later; the first 100 ticks took 194 ms each against 101, and the whole run 41 against 31. Runs now start on all but [the late machines](late-machines.md), and the
 measurements of the first 100 ticks are discarded. `floor` went from 16 machines to 8, 16 and 8 within 15 s, until changes of the number had to be 10 s apart.
 
 **That balancing primaries balances machines.** A handover makes the old primary the standby, so standbys piled up on the slowest machines, and a lagging standby precedes its

@@ -73,6 +73,29 @@ class ConcentrationTest {
     }
 
     @Test
+    void startsWithoutPrimariesOnLateMachine() {
+        Host lateWorker = cluster.workers.getFirst();
+        stallRepeatedly(lateWorker);
+        world.queue.runUntil(() -> false, 10 * SECOND_NANOS);
+        startRun();
+        assertEquals(MACHINE_COUNT - 1, getPrimaryNames().size());
+        assertFalse(getPrimaryNames().contains(lateWorker.name));
+    }
+
+    @Test
+    void replacesReplicasOfLateMachineWithoutConcentrating() {
+        // Too much work for half of the machines, but less than the barrier's time on all.
+        cluster.workers.forEach(worker -> worker.computeSlowness = 0.07);
+        startRun();
+        Host lateWorker = findPrimaryWorker();
+        stallRepeatedly(lateWorker);
+        waitUntil("three replicas on other machines", () -> getShards().stream()
+                .allMatch(shard -> shard.replicas().size() == 3 && !shard.replicas().contains(lateWorker.name)));
+assertTrue(getPrimaryNames().size() > 2 * MACHINE_COUNT / 3, getPrimaryNames()::toString);
+        assertEquals(0, getRun().progress().deferredTickCount());
+    }
+
+    @Test
     void addsIdleMachinesToPoolOfHeavyTicks() {
         cluster.workers.forEach(worker -> worker.computeSlowness = 2);
         client.start();

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.run.placement.MigrationPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,8 @@ class TraceTest {
     @Test
     void balancesMainJobWithFewMigrationsBeyondThoseToReturnedWorkers() {
         LoadHistory history = new SyntheticLoad(340, 0.4, 300).generateHistory(1, 4500);
+        // Otherwise the first placement avoids the late workers, which leaves less to the balancer.
+        Arrays.fill(history.ticks().getFirst().latenessNanos(), 0);
 
         PlacementReplay.Result balanced = PlacementReplay.replayHistory(history, Optional.of(MigrationPolicy.DEFAULT));
         PlacementReplay.Result unbalanced = PlacementReplay.replayHistory(history, Optional.empty());

@@ -165,7 +165,7 @@ final class FollowerRule {
     }
 
     private boolean isSlow(WorkerState worker) {
-        return view.load().isTooSlowForStandbys(worker.name());
+        return view.load().isTooSlowForStandbys(worker.name()) || occupancy.getGroups().getLateWorkers().isReplaced(worker);
     }
 
     private ReplicaRole selectRemainingRole(ShardMember member, int shard, WorkerState primary) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides how many workers of the pool have primaries, and which: a quarter, a half or all. Every further one shortens the
@@ -38,7 +39,7 @@ final class LayoutRule {
 
     /**
      * Places a large run without members on the holders of its graph files, in proportion to their predicted speed. It uses all
-     * workers, because the first ticks execute uncompiled code. The general rules would take 0.6 s for this in a new JVM.
+     * but the {@link LateWorkers}, because the first ticks execute uncompiled code. The general rules would take 0.6 s for this in a new JVM.
      */
     static Placement placeFirstMembers(ClusterView view, Placement placement) {
         List<WorkerState> workers = listEligibleWorkers(view);
@@ -47,14 +48,18 @@ final class LayoutRule {
                 || workers.isEmpty()) {
             return placement;
         }
-        Layout layout = new LayoutBuilder(view, placement, workers, MIN_HORIZON_NANOS).buildLayout(workers.size());
-        return applyLayout(view, placement, layout, ReplicaRole.PRIMARY)
-                .map(primaries -> addFirstFollowers(view, primaries, workers))
+        LateWorkers lateWorkers = new PrimaryGroups(view, placement).getLateWorkers();
+List<WorkerState> punctualWorkers = workers.stream().filter(worker -> !lateWorkers.isAvoided(worker)).toList();
+return Stream.of(punctualWorkers, workers).distinct().filter(candidates -> !candidates.isEmpty())
+ .map(candidates -> new LayoutBuilder(view, placement, candidates, MIN_HORIZON_NANOS).buildLayout(candidates.size()))
+ .map(layout -> applyLayout(view, placement, layout, ReplicaRole.PRIMARY))
+ .filter(Optional::isPresent).map(Optional::get).findFirst()
+ .map(primaries -> addFirstFollowers(view, primaries, workers, lateWorkers))
                 .orElse(placement);
     }
 
-    private static Placement addFirstFollowers(ClusterView view, Placement placement, List<WorkerState> workers) {
-        var occupancy = new Occupancy(view, placement);
+    private static Placement addFirstFollowers(ClusterView view, Placement placement, List<WorkerState> workers, LateWorkers lateWorkers) {
+ var occupancy = new Occupancy(view, placement);
         TickModel model = occupancy.getGroups().getModel();
         var executorCounts = new HashMap<String, Integer>();
         workers.forEach(worker -> executorCounts.put(worker.name(), occupancy.getFutureShards(worker).length));
@@ -63,8 +68,7 @@ final class LayoutRule {
             List<WorkerState> holders = view.blobs().topologyHolders().get(shard).stream()
                     .filter(executorCounts::containsKey)
                     .map(view::getWorker)
-                    .sorted(Comparator.comparingDouble(worker ->
-                            model.estimateComputeNanos(worker, 1 + executorCounts.getOrDefault(worker.name(), 0))))
+                    .sorted(Comparator.comparing(lateWorkers::isAvoided).thenComparingDouble(worker -> model.estimateComputeNanos(worker, 1 + executorCounts.getOrDefault(worker.name(), 0))))
                     .toList();
             var machines =
                     new HashSet<>(Set.of(view.getWorker(previous.sourceName()).machine()));

@@ -33,6 +33,7 @@ final class PrimaryGroups {
     private final Map<String, List<ShardAssignment>> shardsByPrimary = new TreeMap<>();
     private final boolean isLargeRun;
     private final boolean isConcentrated;
+    private final LateWorkers lateWorkers;
     private final Map<List<String>, Link> links = new HashMap<>();
     private @Nullable Map<String, List<WorkerState>> followersByPrimary;
 
@@ -52,6 +53,7 @@ final class PrimaryGroups {
         model = new TickModel(view, shardsByPrimary.keySet());
         isLargeRun = canConcentrate(view);
         isConcentrated = isConcentrated(view, shardsByPrimary.size());
+ lateWorkers = isLargeRun && !isConcentrated ? LateWorkers.findInView(view, model) : LateWorkers.NONE;
     }
 
     /** Heavy shards need the memory of all machines, and take minutes to move. Dense ones need all disks. */
@@ -87,6 +89,11 @@ final class PrimaryGroups {
 
     boolean isConcentrated() {
         return isConcentrated;
+    }
+
+    /** Returns none for a concentrated run, which needs all other workers as followers. */
+    LateWorkers getLateWorkers() {
+        return lateWorkers;
     }
 
     TickModel getModel() {
@@ -150,12 +157,10 @@ final class PrimaryGroups {
         return index >= 0 ? index : FOLLOWER_COUNT + (hasPrimaries(worker) ? 1 : 0);
     }
 
-    /** Returns whether {@code member} is neither the shard's primary nor a follower of its group. */
+    /** Returns whether {@code member} is a follower that should be replaced: a late one, or one outside the shard's group. */
     boolean isMisplaced(ShardAssignment assignment, WorkerState member) {
-        return isConcentrated
-                && !member.name().equals(assignment.sourceName())
-                && getFollowers(assignment.sourceName()).stream()
-                        .noneMatch(follower -> follower.name().equals(member.name()));
+        if (member.name().equals(assignment.sourceName())) { return false; }
+return isConcentrated ? getFollowers(assignment.sourceName()).stream().noneMatch(follower -> follower.name().equals(member.name())) : lateWorkers.isReplaced(member);
     }
 
     /** The strongest links win. Regrouping only strengthens those, so the result is stable. */

@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -160,6 +161,15 @@ final class TickModel {
         return Math.max(
                 view.load().getTimerLatenessNanos(worker.name()),
                 view.load().getSpeed(worker.name()).stallNanos() / WAKE_UP_COUNT);
+    }
+
+    /** Returns whether the healthy workers other than {@code excludedNames} can execute a tick twice in the time of the barrier. */
+    boolean isBarrierBoundWithout(Set<String> excludedNames) {
+        int coreCount = view.getWorkers().stream()
+                .filter(worker -> worker.isInPool() && worker.health().isHealthy() && !excludedNames.contains(worker.name()))
+                .mapToInt(worker -> worker.resources().coreCount())
+                .sum();
+        return (1 + FOLLOWER_COST) * Arrays.stream(view.load().shardNanos()).sum() <= coreCount * estimateCurrentBarrierNanos();
     }
 
     double estimateCurrentBarrierNanos() {

@@ -100,12 +100,18 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
         return (worker.health().isAvoided() ? 2 * LAST_RESORT_NANOS : 0)
                 + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
                 + (isMember ? 0 : NEW_MEMBER_NANOS)
+ + (occupancy.getGroups().getLateWorkers().isAvoided(worker) ? scoreLateWorker(shard, role) : 0)
                 + (needsColdTakeover(worker, shard, role) ? COLD_JVM_NANOS : 0)
                 + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount))
                 + (occupancy.getGroups().isConcentrated() ? scoreGrouping(worker, shard, role) : 0)
                 + (occupancy.getGroups().isLargeRun() && (role == ReplicaRole.PRIMARY || role.isNextPrimary())
                         ? LATENESS_TICK_COUNT * occupancy.getGroups().getModel().getLatenessNanos(worker)
                         : 0);
+    }
+
+    /** A punctual worker is preferred for a replica even if it must copy the shard, and for an executor only if it is a member. */
+    private double scoreLateWorker(int shard, ReplicaRole role) {
+        return role.hasExecutor() ? NEW_MEMBER_NANOS / 2 : 2 * estimateWholeCopyNanos(shard);
     }
 
     /** Keeps the shards of a primary together, and their followers away from other primaries. */
