@@ -73,3 +73,8 @@ benchmarks/driver/tick_times.py 1 --cluster CONFIGS/1/cluster.json --samples sam
 
 A rehearsal of these commands with 8 shards and 2,000 ticks generated the graph, and was stopped after 85 s without a result.
 The estimate assumes the tick time of 9 machines. Checkpoints are due by execution time and log size, so slower ticks raise it in proportion.
+
+## Question for real machines
+
+With memory for 1.25 times the state, what do a pause, a kill and a lost disk cost when shards of 3 GB have machines, disks and links of their own, and is the final digest right? One
+host holds only a few such shards, and shares its disk between them.

@@ -84,3 +84,8 @@ The goals are for 8, 64 and 256 machines of 2 cores, and **those were not run**.
 - That the coordinator's releases and reports would limit 60 workers.
 - That 8 machines with the same shards predict 60. Their undisturbed ticks took 24 ms against 39, since the slowest of 256 shards is far
   slower than the slowest of 32. Their two pauses suggested that the gap met its goal.
+
+## Question for real machines
+
+With the event method and two executions, does the run take under 8 minutes with the standard faults, and do its first 500 ticks equal the reference engine's? Three
+copies of its graph need 174 GB, and eight machines [did not predict 60](#wrong-guesses), so it takes the 60 machines of the target.

@@ -13,7 +13,9 @@ After 0.3.0, three more:
 2. With the event kernel and few primary machines, what bounds a tick and a pause? That needs the standard cluster, for its choice of quiet hosts.
 3. What is the ratio to 0.3.0 on the standard cluster, under the standard faults?
 4. Why does the product's barrier take twice the C program's? Do replays in idle time delay the network, and do reserves or 16 primary machines shorten a tick under pauses? The delays
-   are the maximum over 28 virtual machines, which one host cannot show. One run on the standard cluster switches these options in turn.
+   are the maximum over 28 virtual machines, which one host cannot show. One run on the standard cluster switches these options in turn. [They do not](late-machines.md#what-gained-nothing).
+5. With the default settings and without late machines at the start, what do the whole main job and its ratio to 0.3.0 come to, and what do 8 workers per machine and an archive cost?
+   Those figures are defined on the standard cluster.
 
 ## After 0.3.0, with the event method
 

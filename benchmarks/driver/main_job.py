@@ -53,6 +53,7 @@ def create_variant_parser() -> argparse.ArgumentParser:
     group.add_argument("--pause-interval", type=int, default=PAUSE_INTERVAL_TICKS, metavar="TICKS")
     group.add_argument("--crash-interval", type=int, default=CRASH_INTERVAL_TICKS, metavar="TICKS")
     group.add_argument("--worker-options", default="", help="as --worker-options='--memory 5G'")
+    group.add_argument("--run-options", default="", help="as --run-options='--archive URL'")
     group.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
     return parser
 
@@ -168,7 +169,7 @@ def measure_trial(arguments: argparse.Namespace, config: Path, output_directory:
     wait_until(lambda: len(reader.get_json("cluster")["workers"]) == worker_count)
     graph_options = [*arguments.graph_options.split(), f"--cluster={cluster_path}", f"--output={graph}"]
     subprocess.check_call([launcher, "graph", "generate", *graph_options], stdout=sys.stderr)
-    run_command = [str(launcher), "run", str(arguments.scenario), f"--graph={graph}"]
+    run_command = [str(launcher), "run", str(arguments.scenario), f"--graph={graph}", *arguments.run_options.split()]
     figures, commits = measure_run(
         [*run_command, *(f"--set={text}" for text in arguments.set)],
         cluster_path,
@@ -191,6 +192,8 @@ def measure_trial(arguments: argparse.Namespace, config: Path, output_directory:
         ),
         flush=True,
     )
+    results_options = [f"--cluster={cluster_path}", f"--output={output_directory / 'results'}"]
+    subprocess.check_call([launcher, "results", RUN_ID, *results_options], stdout=sys.stderr)
     if arguments.past_ticks:
         times = measure_past_ticks(launcher, cluster_path, RUN_ID, arguments.past_ticks, output_directory)
         print(json.dumps({"trial": config.name, **times}), flush=True)
