@@ -35,7 +35,8 @@ The replay has no uncompiled code, reserves or commits, so it shows only the cos
 | 340 core-ms | 31.6 | 32.9 | 31.4 |
 | 180 core-ms | 22.4 | | 22.9 |
 
-A substitute also no longer skips checkpoints beside a standby. After a failover, two became standbys with checkpoints that were 900 ticks old, for gaps of 1.2 and 1.5 s.
+A substitute also no longer skips checkpoints beside a standby. After a failover, two became standbys with checkpoints that were 900 ticks old, for gaps of 1.2 and 1.5 s. They were substitutes
+because a worker that was paused during the failover might have had their shards. The next run showed that again, with a gap of 1.5 s, so the replacement of a known member now always fetches the graph file.
 
 ## What gained nothing
 

@@ -89,9 +89,12 @@ class ConcentrationTest {
         startRun();
         Host lateWorker = findPrimaryWorker();
         stallRepeatedly(lateWorker);
-        waitUntil("three replicas on other machines", () -> getShards().stream()
-                .allMatch(shard -> shard.replicas().size() == 3 && !shard.replicas().contains(lateWorker.name)));
-assertTrue(getPrimaryNames().size() > 2 * MACHINE_COUNT / 3, getPrimaryNames()::toString);
+        waitUntil(
+                "three replicas on other machines",
+                () -> getShards().stream()
+                        .allMatch(shard -> shard.replicas().size() == 3
+                                && !shard.replicas().contains(lateWorker.name)));
+        assertTrue(getPrimaryNames().size() > 2 * MACHINE_COUNT / 3, getPrimaryNames()::toString);
         assertEquals(0, getRun().progress().deferredTickCount());
     }
 

@@ -165,7 +165,8 @@ final class FollowerRule {
     }
 
     private boolean isSlow(WorkerState worker) {
-        return view.load().isTooSlowForStandbys(worker.name()) || occupancy.getGroups().getLateWorkers().isReplaced(worker);
+        return view.load().isTooSlowForStandbys(worker.name())
+                || occupancy.getGroups().getLateWorkers().isReplaced(worker);
     }
 
     private ReplicaRole selectRemainingRole(ShardMember member, int shard, WorkerState primary) {

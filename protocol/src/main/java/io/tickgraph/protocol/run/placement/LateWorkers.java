@@ -38,7 +38,9 @@ record LateWorkers(Set<String> avoidedNames, Set<String> replacedNames) {
                 .sorted(Comparator.comparingDouble(name -> -view.load().getTimerLatenessNanos(name)))
                 .toList();
         Set<String> replacedNames = selectNames(view.load(), latestFirst, REPLACEMENT_FACTOR, WORKERS_PER_REPLACED);
-return new LateWorkers(selectNames(view.load(), latestFirst, AVOIDANCE_FACTOR, WORKERS_PER_AVOIDED), model.isBarrierBoundWithout(replacedNames) ? replacedNames : Set.of());
+        return new LateWorkers(
+                selectNames(view.load(), latestFirst, AVOIDANCE_FACTOR, WORKERS_PER_AVOIDED),
+                model.isBarrierBoundWithout(replacedNames) ? replacedNames : Set.of());
     }
 
     boolean isAvoided(WorkerState worker) {

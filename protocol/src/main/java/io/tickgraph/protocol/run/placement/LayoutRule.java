@@ -49,17 +49,25 @@ final class LayoutRule {
             return placement;
         }
         LateWorkers lateWorkers = new PrimaryGroups(view, placement).getLateWorkers();
-List<WorkerState> punctualWorkers = workers.stream().filter(worker -> !lateWorkers.isAvoided(worker)).toList();
-return Stream.of(punctualWorkers, workers).distinct().filter(candidates -> !candidates.isEmpty())
- .map(candidates -> new LayoutBuilder(view, placement, candidates, MIN_HORIZON_NANOS).buildLayout(candidates.size()))
- .map(layout -> applyLayout(view, placement, layout, ReplicaRole.PRIMARY))
- .filter(Optional::isPresent).map(Optional::get).findFirst()
- .map(primaries -> addFirstFollowers(view, primaries, workers, lateWorkers))
+        List<WorkerState> punctualWorkers = workers.stream()
+                .filter(worker -> !lateWorkers.isAvoided(worker))
+                .toList();
+        return Stream.of(punctualWorkers, workers)
+                .distinct()
+                .filter(candidates -> !candidates.isEmpty())
+                .map(candidates -> new LayoutBuilder(view, placement, candidates, MIN_HORIZON_NANOS)
+                        .buildLayout(candidates.size()))
+                .map(layout -> applyLayout(view, placement, layout, ReplicaRole.PRIMARY))
+                .filter(Optional::isPresent)
+                .map(Optional::get)
+                .findFirst()
+                .map(primaries -> addFirstFollowers(view, primaries, workers, lateWorkers))
                 .orElse(placement);
     }
 
-    private static Placement addFirstFollowers(ClusterView view, Placement placement, List<WorkerState> workers, LateWorkers lateWorkers) {
- var occupancy = new Occupancy(view, placement);
+    private static Placement addFirstFollowers(
+            ClusterView view, Placement placement, List<WorkerState> workers, LateWorkers lateWorkers) {
+        var occupancy = new Occupancy(view, placement);
         TickModel model = occupancy.getGroups().getModel();
         var executorCounts = new HashMap<String, Integer>();
         workers.forEach(worker -> executorCounts.put(worker.name(), occupancy.getFutureShards(worker).length));
@@ -68,7 +76,9 @@ return Stream.of(punctualWorkers, workers).distinct().filter(candidates -> !cand
             List<WorkerState> holders = view.blobs().topologyHolders().get(shard).stream()
                     .filter(executorCounts::containsKey)
                     .map(view::getWorker)
-                    .sorted(Comparator.comparing(lateWorkers::isAvoided).thenComparingDouble(worker -> model.estimateComputeNanos(worker, 1 + executorCounts.getOrDefault(worker.name(), 0))))
+                    .sorted(Comparator.comparing(lateWorkers::isAvoided)
+                            .thenComparingDouble(worker -> model.estimateComputeNanos(
+                                    worker, 1 + executorCounts.getOrDefault(worker.name(), 0))))
                     .toList();
             var machines =
                     new HashSet<>(Set.of(view.getWorker(previous.sourceName()).machine()));

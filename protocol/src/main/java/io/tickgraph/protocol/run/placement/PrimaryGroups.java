@@ -53,7 +53,7 @@ final class PrimaryGroups {
         model = new TickModel(view, shardsByPrimary.keySet());
         isLargeRun = canConcentrate(view);
         isConcentrated = isConcentrated(view, shardsByPrimary.size());
- lateWorkers = isLargeRun && !isConcentrated ? LateWorkers.findInView(view, model) : LateWorkers.NONE;
+        lateWorkers = isLargeRun && !isConcentrated ? LateWorkers.findInView(view, model) : LateWorkers.NONE;
     }
 
     /** Heavy shards need the memory of all machines, and take minutes to move. Dense ones need all disks. */
@@ -159,8 +159,13 @@ final class PrimaryGroups {
 
     /** Returns whether {@code member} is a follower that should be replaced: a late one, or one outside the shard's group. */
     boolean isMisplaced(ShardAssignment assignment, WorkerState member) {
-        if (member.name().equals(assignment.sourceName())) { return false; }
-return isConcentrated ? getFollowers(assignment.sourceName()).stream().noneMatch(follower -> follower.name().equals(member.name())) : lateWorkers.isReplaced(member);
+        if (member.name().equals(assignment.sourceName())) {
+            return false;
+        }
+        return isConcentrated
+                ? getFollowers(assignment.sourceName()).stream()
+                        .noneMatch(follower -> follower.name().equals(member.name()))
+                : lateWorkers.isReplaced(member);
     }
 
     /** The strongest links win. Regrouping only strengthens those, so the result is stable. */

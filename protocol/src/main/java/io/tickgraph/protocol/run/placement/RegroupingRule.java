@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -31,10 +31,13 @@ record RegroupingRule(ClusterView view, Occupancy occupancy) {
     private void replaceLateMembers() {
         Map<Boolean, List<ShardAssignment>> shardsByIsReplacing = occupancy.toPlacement().shards().stream()
                 .filter(assignment -> findLateMember(assignment).isPresent())
-                .collect(Collectors.partitioningBy(assignment -> listHealthyMembers(assignment).size() > Submission.FULL_REPLICA_COUNT));
-        int remainingCount = view.shards().size() / SHARDS_PER_REPLACEMENT - shardsByIsReplacing.getOrDefault(true, List.of()).size();
+                .collect(Collectors.partitioningBy(
+                        assignment -> listHealthyMembers(assignment).size() > Submission.FULL_REPLICA_COUNT));
+        int remainingCount = view.shards().size() / SHARDS_PER_REPLACEMENT
+                - shardsByIsReplacing.getOrDefault(true, List.of()).size();
         for (ShardAssignment assignment : shardsByIsReplacing.getOrDefault(false, List.of())) {
-            WorkerState target = remainingCount > 0 ? selectPunctualWorker(assignment).orElse(null) : null;
+            WorkerState target =
+                    remainingCount > 0 ? selectPunctualWorker(assignment).orElse(null) : null;
             if (target != null) {
                 occupancy.setAssignment(assignment.withRole(target.name(), ReplicaRole.STORAGE, view));
                 remainingCount--;
@@ -45,21 +48,34 @@ record RegroupingRule(ClusterView view, Occupancy occupancy) {
     private Optional<WorkerState> selectPunctualWorker(ShardAssignment assignment) {
         List<WorkerState> members = listHealthyMembers(assignment);
         WorkerState lateMember = findLateMember(assignment).orElseThrow();
-        return new WorkerScore(view, occupancy).selectWorker(
-                view.getWorkers().stream().filter(worker -> worker.isInPool() && worker.health().isHealthy()
-                        && !occupancy.getGroups().getLateWorkers().isAvoided(worker)
-                        && assignment.findMemberOn(worker.name()).isEmpty()),
-                assignment.shard(),
-                ReplicaRole.STORAGE,
-                worker -> canReplace(assignment, members, lateMember, worker));
+        return new WorkerScore(view, occupancy)
+                .selectWorker(
+                        view.getWorkers().stream()
+                                .filter(worker -> worker.isInPool()
+                                        && worker.health().isHealthy()
+                                        && !occupancy
+                                                .getGroups()
+                                                .getLateWorkers()
+                                                .isAvoided(worker)
+                                        && assignment
+                                                .findMemberOn(worker.name())
+                                                .isEmpty()),
+                        assignment.shard(),
+                        ReplicaRole.STORAGE,
+                        worker -> canReplace(assignment, members, lateMember, worker));
     }
 
     private Optional<WorkerState> findLateMember(ShardAssignment assignment) {
-        return listHealthyMembers(assignment).stream().filter(member -> occupancy.getGroups().isMisplaced(assignment, member)).findFirst();
+        return listHealthyMembers(assignment).stream()
+                .filter(member -> occupancy.getGroups().isMisplaced(assignment, member))
+                .findFirst();
     }
 
     private List<WorkerState> listHealthyMembers(ShardAssignment assignment) {
-        return assignment.members().stream().map(view::getWorker).filter(worker -> worker.health().isHealthy()).toList();
+        return assignment.members().stream()
+                .map(view::getWorker)
+                .filter(worker -> worker.health().isHealthy())
+                .toList();
     }
 
     private void addGroupFollowers() {
@@ -97,11 +113,16 @@ record RegroupingRule(ClusterView view, Occupancy occupancy) {
                 .filter(follower -> assignment.findMemberOn(follower.name()).isEmpty())
                 .filter(follower -> members.stream()
                         .anyMatch(member -> occupancy.getGroups().isMisplaced(assignment, member)
-                                && canReplace(assignment, members, member, follower))).findFirst(); }
+                                && canReplace(assignment, members, member, follower)))
+                .findFirst();
+    }
 
-private boolean canReplace(ShardAssignment assignment, List<WorkerState> members, WorkerState removed, WorkerState added) {
-return keepsLabels(members, removed, added, WorkerState::machine) && keepsLabels(members, removed, added, WorkerState::rack) && occupancy.canStoreReplica(added, assignment.shard());
-}
+    private boolean canReplace(
+            ShardAssignment assignment, List<WorkerState> members, WorkerState removed, WorkerState added) {
+        return keepsLabels(members, removed, added, WorkerState::machine)
+                && keepsLabels(members, removed, added, WorkerState::rack)
+                && occupancy.canStoreReplica(added, assignment.shard());
+    }
 
     /** Returns whether {@code members} have as many distinct labels with {@code added} instead of {@code removed}. */
     private static boolean keepsLabels(

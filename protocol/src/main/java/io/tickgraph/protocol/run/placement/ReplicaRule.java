@@ -205,7 +205,10 @@ final class ReplicaRule {
             }
             Optional<WorkerState> returned = selectTarget(
                     assignment, isHolder, worker -> worker.getReplica(shard).hasInputs());
-            if (returned.isEmpty() && expectsUnknownHolder) {
+            boolean replacesKnownMember = assignment
+                    .findMember(member -> !view.getHealth(member).isAvailable())
+                    .isPresent();
+            if (returned.isEmpty() && expectsUnknownHolder && !(needsExecutor && replacesKnownMember)) {
                 return assignment;
             }
             holder = returned.orElse(substitute);

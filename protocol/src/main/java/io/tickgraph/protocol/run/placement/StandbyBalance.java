@@ -87,7 +87,9 @@ final class StandbyBalance {
 
     Stream<WorkerState> streamPoolWorkers() {
         return view.getWorkers().stream()
-                .filter(worker -> worker.isInPool() && worker.health().isHealthy() && !groups.getLateWorkers().isReplaced(worker));
+                .filter(worker -> worker.isInPool()
+                        && worker.health().isHealthy()
+                        && !groups.getLateWorkers().isReplaced(worker));
     }
 
     /** Returns the time per tick of the worker's primaries and standbys, and of {@code addedShard} unless it is -1. */

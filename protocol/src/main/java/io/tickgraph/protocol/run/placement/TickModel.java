@@ -166,10 +166,12 @@ final class TickModel {
     /** Returns whether the healthy workers other than {@code excludedNames} can execute a tick twice in the time of the barrier. */
     boolean isBarrierBoundWithout(Set<String> excludedNames) {
         int coreCount = view.getWorkers().stream()
-                .filter(worker -> worker.isInPool() && worker.health().isHealthy() && !excludedNames.contains(worker.name()))
+                .filter(worker ->
+                        worker.isInPool() && worker.health().isHealthy() && !excludedNames.contains(worker.name()))
                 .mapToInt(worker -> worker.resources().coreCount())
                 .sum();
-        return (1 + FOLLOWER_COST) * Arrays.stream(view.load().shardNanos()).sum() <= coreCount * estimateCurrentBarrierNanos();
+        return (1 + FOLLOWER_COST) * Arrays.stream(view.load().shardNanos()).sum()
+                <= coreCount * estimateCurrentBarrierNanos();
     }
 
     double estimateCurrentBarrierNanos() {

@@ -100,7 +100,7 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
         return (worker.health().isAvoided() ? 2 * LAST_RESORT_NANOS : 0)
                 + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
                 + (isMember ? 0 : NEW_MEMBER_NANOS)
- + (occupancy.getGroups().getLateWorkers().isAvoided(worker) ? scoreLateWorker(shard, role) : 0)
+                + (occupancy.getGroups().getLateWorkers().isAvoided(worker) ? scoreLateWorker(shard, role) : 0)
                 + (needsColdTakeover(worker, shard, role) ? COLD_JVM_NANOS : 0)
                 + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount))
                 + (occupancy.getGroups().isConcentrated() ? scoreGrouping(worker, shard, role) : 0)

@@ -149,7 +149,10 @@ public final class LogSender {
         for (int index = 0; index < followers.size(); index++) {
             Subscription subscription = followers.get(index).getValue();
             // A substitute has no graph file for a takeover, and one of the other followers is then absent.
-            boolean maySkip = !hasStandby && (hasSubstitute ? placement.findRole(shard, followers.get(index).getKey()) == Role.SUBSTITUTE : index > 0 && index == followers.size() - 1);
+            boolean maySkip = !hasStandby
+                    && (hasSubstitute
+                            ? placement.findRole(shard, followers.get(index).getKey()) == Role.SUBSTITUTE
+                            : index > 0 && index == followers.size() - 1);
             if (!maySkip || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
                 subscription.checkpointTick = tick;
                 offerCheckpoint(followers.get(index).getKey(), shard);

@@ -6,6 +6,7 @@ import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TI
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
@@ -236,6 +237,19 @@ class PlannerTest {
         fixture.setHealth("b", Liveness.RESPONSIVE);
         fixture.setReplica("b", COMMITTED_TICK - 1, NO_TICK);
         assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=SUBSTITUTE", fixture.planRoles());
+    }
+
+    @Test
+    void copiesGraphFileForFailedMemberWhileAnotherWorkerIsUnknown() {
+        fixture.policy = VerificationPolicy.PREFERRED;
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.addMembers(ReplicaRole.STANDBY, "b");
+        fixture.addMembers(ReplicaRole.STORAGE, "c");
+        fixture.setHealth("c", Liveness.FAILED);
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        fixture.setHealth("e", Liveness.UNKNOWN);
+        fixture.nowNanos += 2 * SECOND_NANOS;
+        assertEquals("a=PRIMARY b=STANDBY c=STORAGE d=STORAGE", fixture.planRoles());
     }
 
     @Test
