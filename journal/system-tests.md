@@ -103,7 +103,7 @@ With eight flips per test and eight tests on six cores, 2 of 21 tests timed out 
 | Repeat it if the events show a migration | Rejected: it misses a primary that is still loading, and excuses a flip that hit the new primary |
 | The coordinator repeats it until a corruption is reported | Rejected: state in the product, across epochs, for one test |
 | One machine, so that nothing migrates | Rejected: no standby and no takeover |
-| Workers log each flip that they ignore, and the closing of each executor that has one | Chosen. The test repeats only such a flip, with the same bit, and still needs a detection and an event for each bit |
+| Workers log each flip that they ignore, and the closing of each executor that has one | Chosen. The test repeats only such a flip, with the same bit and at most twice, and still needs a detection and an event for each bit |
 
 Two tests of `WorkerFailureTest` required a takeover from the listed primary. Like the dashboard's, they now signal another worker if the events show that
 every shard of the first had migrated. They were found by reading, and had not failed.
@@ -119,3 +119,9 @@ scrollbar, and the chart took its new width only at the next refresh. With the r
 under the pointer, and 55 after the next move. A first attempt to reproduce it by delaying the responses passed, because the refresh must fall between the move and the read.
 
 The chart now follows its element through a `ResizeObserver`. Tests suspend the refreshes during pointer actions, since the banner of a slow refresh also shifts the page.
+
+## Starved suites
+
+At a load average of 280, with other clusters beside `bin/test`, `MainTest`, `LargeRestorationTest` and `LostPageTest` reached their timeouts. Their neighbours were slow
+by similar factors, and the last two take 28 s and 6 s on six overloaded cores. No limit was changed. A likely amplifier, which was not measured: each process of a local cluster has its own
+session, so Linux's autogroup scheduler gives it the same weight as all suites together.

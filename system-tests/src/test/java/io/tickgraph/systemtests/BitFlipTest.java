@@ -1,6 +1,7 @@
 package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +13,7 @@ class BitFlipTest extends SystemTestBase {
     private static final int SHARD = 0;
 
     private static final int FLIP_COUNT = 3;
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     /** With {@code stride} 1 every vertex is updated in every tick; with a large one, only the neighbours of vertex 0. */
     @ParameterizedTest(name = "stride={0} verify={1}")
@@ -27,7 +29,11 @@ class BitFlipTest extends SystemTestBase {
         for (int flipCount = 1; flipCount <= FLIP_COUNT; flipCount++) {
             int bitIndex = 12345 * flipCount;
             int expectedEventCount = flipCount;
-            Polling.waitUntil("a detected flip of bit=" + bitIndex, () -> tryDetectFlip(run, bitIndex));
+            for (int attempt = 1; !tryDetectFlip(run, bitIndex); attempt++) {
+                assertTrue(
+                        attempt < MAX_ATTEMPT_COUNT,
+                        "None of " + attempt + " flips of bit=" + bitIndex + " was detected");
+            }
             Polling.waitUntil(
                     "corruption event " + flipCount,
                     () -> run.getEvents("corruption"),

@@ -46,11 +46,11 @@ class WorkerFailureTest extends SystemTestBase {
                 events,
                 event -> event.type().equals("takeover") && event.detail().equals("from " + worker));
         assertFalse(lostShards.isEmpty(), events::toString);
-        // On a loaded machine, another worker may miss a timeout of the coordinator or of a peer, which is a second
-        // fault.
+        // On a loaded machine, another worker may miss the failure detector's timeout, which is a second fault.
         String coordinatorLog = cluster.readLog("coordinator-1");
         Set<String> failedSources = cluster.listWorkers().stream()
-                .filter(name -> name.equals(worker) || coordinatorLog.contains(name + " is unavailable because"))
+                .filter(name ->
+                        name.equals(worker) || coordinatorLog.contains(name + " is unavailable because it is silent"))
                 .map(name -> "from " + name)
                 .collect(Collectors.toSet());
         Set<Integer> replayedShards =
