@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,6 +36,7 @@ final class ObservedFile {
     private final ObservedPeriods periods;
     private final DataTable table;
     private final String counterName;
+    private final String thousandsSeparator;
     private final int dateColumn;
     private final int valueColumn;
 
@@ -55,6 +57,11 @@ final class ObservedFile {
         observationModel = ObservationModel.parseModel(source);
         periods = new ObservedPeriods(source, model.calendar());
         counterName = source.get("counter").asString();
+        Parameter separator = source.get("thousands_separator");
+        thousandsSeparator = separator.asStringOr("");
+        if (!thousandsSeparator.matches("[^0-9]?")) {
+            throw separator.createError("expected one character, such as \",\"");
+        }
         String dateName = source.get("date_column").asStringOr(periods.hasTickNumbers() ? "tick" : "date");
         String valueName = source.get("value_column").asStringOr(counterName);
         String text = file.readText(source.get("file"));
@@ -176,11 +183,18 @@ final class ObservedFile {
 
     private double parseValue(DataTable.Row row) {
         DataTable.Cell cell = row.cells().get(valueColumn);
+        if (!thousandsSeparator.isEmpty() && cell.text().contains(thousandsSeparator)) {
+            if (!cell.text().matches("[1-9][0-9]{0,2}(" + Pattern.quote(thousandsSeparator) + "[0-9]{3}){1,4}")) {
+                throw createError(
+                        row, "expected a whole number in groups of three digits, found '" + cell.text() + "'");
+            }
+            return Long.parseLong(cell.text().replace(thousandsSeparator, ""));
+        }
         if (!Double.isFinite(cell.number())) {
             throw createError(
                     row,
-                    "expected a number without thousands separators, found '" + cell.text()
-                            + "'. If it marks a suppressed value, list it in 'missing'.");
+                    "expected a number, found '" + cell.text()
+                            + "'. Declare a thousands_separator, or list a marker of suppressed values in 'missing'.");
         }
         if (observationModel.reportsCounts() && (cell.number() < 0 || cell.number() != Math.rint(cell.number()))) {
             throw createError(

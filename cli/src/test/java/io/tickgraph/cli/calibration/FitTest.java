@@ -95,8 +95,9 @@ class FitTest {
             WEEKLY                 | CLEAN/ 45318,06,1            | found '45318'
             WEEKLY                 | CLEAN/ 2024-02-30,06,1       | found '2024-02-30'
             WEEKLY                 | CLEAN/ 2024-01-27,US,1       | 'US' is no value of the attribute 'state'
-            WEEKLY                 | CLEAN/ 2024-01-27,06,<5      | list it in 'missing'
-            WEEKLY                 | CLEAN/ 2024-01-27,06,"1,234" | without thousands separators
+            WEEKLY                 | CLEAN/ 2024-01-27,06,<5      | suppressed values in 'missing'
+            WEEKLY                 | CLEAN/ 2024-01-27,06,"1,234" | Declare a thousands_separator
+            WEEKLY/ thousands_separator = '.' | CLEAN/ 2024-01-27,06,12.0 | groups of three digits
             WEEKLY                 | CLEAN/ 2024-01-27,06,-2      | non-negative whole number
             WEEKLY                 | CLEAN/ 2024-01-27,06,0.4     | non-negative whole number
             WEEKLY                 | CLEAN/ 2024-01-20,6,7        | line 4 has the same date and group
@@ -109,6 +110,17 @@ class FitTest {
             """)
     void refusesAmbiguousObservations(String settings, String text, String expectedText) {
         assertRefused(PRIOR, settings, text, expectedText);
+    }
+
+    @Test
+    void readsADeclaredThousandsSeparator() throws IOException {
+        Fit fit = readFit(
+                PRIOR, "period = 'day'/ thousands_separator = '.'", "date;new_I/ 2024-01-09;1.250/ 2024-01-10;87");
+
+        assertEquals(
+                "[1250.0, 87.0]",
+                Arrays.toString(
+                        fit.observations().getFirst().series().getFirst().values()));
     }
 
     @Test
