@@ -12,9 +12,9 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.server.jar.ChildJvm;
+import io.tickgraph.server.jar.FramedOutput;
 import io.tickgraph.storage.RecordCodec;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -42,7 +42,7 @@ final class ReplayProcess implements AutoCloseable {
     private static final List<String> JVM_OPTIONS = List.of("-Xlog:disable", "-XX:-UsePerfData");
 
     private final Process process;
-    private final DataOutputStream requests;
+    private final FramedOutput requests;
     private final AtomicLong requestCount = new AtomicLong();
     private final Map<Long, CompletableFuture<Response>> responsesById = new ConcurrentHashMap<>();
 
@@ -112,7 +112,7 @@ final class ReplayProcess implements AutoCloseable {
         process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
-        requests = new DataOutputStream(process.getOutputStream());
+        requests = new FramedOutput(process.getOutputStream());
         Thread.ofPlatform().daemon().name("replay-responses").start(this::receiveResponses);
     }
 
@@ -122,7 +122,7 @@ final class ReplayProcess implements AutoCloseable {
         var response = new CompletableFuture<Response>();
         responsesById.put(request.id(), response);
         try {
-            writeFrame(requests, REQUEST_CODEC.encode(request));
+            requests.writeFrame(REQUEST_CODEC.encode(request));
         } catch (IOException _) {
             process.destroyForcibly(); // It has closed its stdin, so the wait below ends with its exit status.
         }
@@ -151,7 +151,7 @@ final class ReplayProcess implements AutoCloseable {
     private void receiveResponses() {
         try (var input = new DataInputStream(process.getInputStream())) {
             while (true) {
-                Response response = RESPONSE_CODEC.decode(readFrame(input));
+                Response response = RESPONSE_CODEC.decode(FramedOutput.readFrame(input));
                 responsesById
                         .getOrDefault(response.id(), new CompletableFuture<>())
                         .complete(response);
@@ -166,17 +166,17 @@ final class ReplayProcess implements AutoCloseable {
     /** Takes the graph's directory and its expected content hash. */
     public static void main(String[] arguments) {
         var input = new DataInputStream(System.in);
-        var output = new DataOutputStream(System.out);
+        var output = new FramedOutput(System.out);
         System.setIn(InputStream.nullInputStream());
         System.setOut(System.err);
         ExitReporter.keepExitStatus();
         Graph graph = Graph.open(Path.of(arguments[0]));
         try {
             while (true) {
-                Request request = REQUEST_CODEC.decode(readFrame(input));
+                Request request = REQUEST_CODEC.decode(FramedOutput.readFrame(input));
                 Thread.ofPlatform().start(() -> {
                     try {
-                        writeFrame(output, RESPONSE_CODEC.encode(executeRequest(request, graph, arguments[1])));
+                        output.writeFrame(RESPONSE_CODEC.encode(executeRequest(request, graph, arguments[1])));
                     } catch (IOException | Error _) {
                         Runtime.getRuntime().halt(1);
                     }
@@ -198,19 +198,5 @@ final class ReplayProcess implements AutoCloseable {
             return new Response(
                     request.id(), new long[0], failure.toString(), failure instanceof CorruptStateException);
         }
-    }
-
-    private static void writeFrame(DataOutputStream output, byte[] content) throws IOException {
-        synchronized (ReplayProcess.class) {
-            output.writeInt(content.length);
-            output.write(content);
-            output.flush();
-        }
-    }
-
-    private static byte[] readFrame(DataInputStream input) throws IOException {
-        var content = new byte[input.readInt()];
-        input.readFully(content);
-        return content;
     }
 }

@@ -44,6 +44,15 @@ class SweepCommandTest {
             set = { "model.interventions.0" = { type = "closure", factor = 0.5 } }
             """;
 
+    /** Its fork is valid only after the vaccination has ended. */
+    private static final String WANING_SWEEP = """
+            set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
+            fork = { counters = "I", threshold = %d }
+            [[scenarios]]
+            name = "waning"
+            set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
+            """;
+
     @TempDir
     Path directory;
 
@@ -132,16 +141,9 @@ class SweepCommandTest {
 
     @Test
     void validatesForkAtTheTickOfItsThreshold() throws Exception {
-        String sweep = """
-                set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
-                fork = { counters = "I", threshold = %d }
-                [[scenarios]]
-                name = "waning"
-                set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
-                """;
-        writeSweep(sweep.formatted(200));
+        writeSweep(WANING_SWEEP.formatted(200));
         runner.assertSuccess(COMMAND + "late");
-        writeSweep(sweep.formatted(1));
+        writeSweep(WANING_SWEEP.formatted(1));
         runner.assertFailure(2, "whom this vaccination has reached", COMMAND + "early");
     }
 
@@ -299,17 +301,10 @@ class SweepCommandTest {
 
     @Test
     void reportsTheErrorOfATaskAndContinuesWithoutItsScenario() throws Exception {
-        String sweep = """
-                set."model.interventions" = [{ type = "vaccination", from = "S", to = "R", count = 50, end = 2 }]
-                fork = { counters = "I", threshold = %d }
-                [[scenarios]]
-                name = "waning"
-                set."model.transitions.1" = { from = "R", to = "S", dwell = { distribution = "fixed", ticks = 9 } }
-                """;
         try (var _ = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
-            writeSweep(sweep.formatted(1));
+            writeSweep(WANING_SWEEP.formatted(1));
             runner.assertFailure(1, "Scenario 'waning' with seed 7 failed", COMMAND + "remote --cluster cluster");
-            writeSweep(sweep.formatted(200));
+            writeSweep(WANING_SWEEP.formatted(200));
             runner.assertSuccess(COMMAND + "remote --cluster cluster");
         }
     }
