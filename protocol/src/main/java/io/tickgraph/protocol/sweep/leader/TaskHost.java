@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 final class TaskHost {
     private static final long RESPONSE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
 
-    /** A graph copy outlasts the gap between two generations of a calibration. */
-    private static final long IDLE_RETENTION_NANOS = 20 * SECOND_NANOS;
+    /** A process outlasts the gap between two generations of a calibration, since a new one compiles the engine again. */
+    private static final long IDLE_RETENTION_NANOS = 120 * SECOND_NANOS;
 
     private static final long MIN_BACKOFF_NANOS = 100 * MILLISECOND_NANOS;
     private static final long MAX_BACKOFF_NANOS = 30 * SECOND_NANOS;
