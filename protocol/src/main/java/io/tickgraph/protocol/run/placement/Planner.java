@@ -142,10 +142,8 @@ public final class Planner {
             outcome.shortage()
                     .ifPresent(resource ->
                             shortages.putIfAbsent(outcome.assignment().shard(), resource));
-            occupancy.setAssignment(
-                    options.isMaintenanceDue()
-                            ? replicas.removeSurplusMember(outcome.assignment())
-                            : outcome.assignment());
+            assignment = new DrainedExecutors(view, occupancy).retainStandbys(assignment, outcome.assignment());
+            occupancy.setAssignment(options.isMaintenanceDue() ? replicas.removeSurplusMember(assignment) : assignment);
         }
 
         boolean isOperational = hasAllPrimaries && shortages.isEmpty();

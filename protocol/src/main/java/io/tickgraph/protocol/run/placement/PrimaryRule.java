@@ -68,7 +68,8 @@ final class PrimaryRule {
         Stream<WorkerState> healthyMembers = assignment.members().stream()
                 .map(view::getWorker)
                 .filter(canRebuild.and(worker -> worker.health().isHealthy()));
-        return selectExecutor(shard, candidates)
+        return selectExecutor(shard, new DrainedExecutors(view, occupancy).streamIrreplaceableFollowers(assignment))
+                .or(() -> selectExecutor(shard, candidates))
                 .or(() ->
                         selectExecutor(shard, executors.streamBestMembers(shard).filter(canRebuild)))
                 .or(() -> selectExecutor(shard, healthyMembers))

@@ -77,6 +77,13 @@ public record ShardAssignment(
         return new ShardAssignment(shard, List.copyOf(changed), sourceName, snapshot, isFullyReplicated);
     }
 
+    /** Replaces the member on the worker of {@code member}. */
+    ShardAssignment withMember(ShardMember member) {
+        var changed = new ArrayList<>(members);
+        changed.replaceAll(other -> other.workerName().equals(member.workerName()) ? member : other);
+        return new ShardAssignment(shard, List.copyOf(changed), sourceName, snapshot, isFullyReplicated);
+    }
+
     ShardAssignment withoutMember(ShardMember member) {
         return new ShardAssignment(
                 shard,

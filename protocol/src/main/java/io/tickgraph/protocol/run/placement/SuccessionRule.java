@@ -54,7 +54,8 @@ final class SuccessionRule {
         }
         int shard = assignment.shard();
         WorkerState worker = view.getWorker(successor);
-        if (worker.health().isAvoided()
+        boolean endsTakeover = view.isRebuilding(primary, shard) && new DrainedExecutors(view, occupancy).isCurrent(worker, shard);
+        if ((worker.health().isAvoided() && !endsTakeover)
                 || hasLostExecutor(successor, primary, shard)
                 || yieldsMemory(primary, shard)
                 || worker.getReplica(shard).lacksMemory()

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Gives each shard a second execution: its standby, or else a local replay on its primary's worker. If the policy allows
@@ -44,6 +45,9 @@ public final class VerificationTracker {
 
     /** The interval between the rebuilds of heavy shards, which keeps their restoring near a tenth of the execution time. */
     private static final long REBUILD_INTERVAL_NANOS_PER_STATE_BYTE = 100;
+
+    /** A rebuild stops the barrier, so it waits this many intervals for standbys that are still being copied or restored. */
+    private static final int STANDBY_INTERVAL_COUNT = 8;
 
     /** A rebuild replays the ticks of under two intervals, and a cancelled run waits for it for this many. */
     private static final int RETIREMENT_INTERVAL_COUNT = 3;
@@ -301,7 +305,9 @@ public final class VerificationTracker {
         int settledTick = run.progress().getSettledTick();
         boolean isStalled = hasDeferredTicks() && settledTick >= dueTick && settledTick == lastSettledTick;
         lastSettledTick = settledTick;
-        nanosSinceRebuild = isStalled ? nanosSinceRebuild + elapsedNanos : 0;
+        boolean lacksStandby = IntStream.range(0, shards.length)
+                .anyMatch(shard -> isStalled && !shards[shard].hasStandby && reports.defersReplay(shard));
+        nanosSinceRebuild = isStalled ? nanosSinceRebuild + elapsedNanos / (lacksStandby ? 1 : STANDBY_INTERVAL_COUNT) : 0;
         nanosSinceEnd += run.lifecycle().phase().isTerminal() ? elapsedNanos : 0;
         boolean isAtRest = !run.lifecycle().acceptsCommits() || run.getCommittedTick() == spec.finalTick();
         if (isAtRest || nanosSinceRebuild > rebuildIntervalNanos) {

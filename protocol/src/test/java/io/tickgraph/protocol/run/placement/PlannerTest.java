@@ -140,6 +140,37 @@ class PlannerTest {
         assertEquals(expectedRoles, fixture.planRoles());
     }
 
+    @ParameterizedTest
+    @CsvSource({"FAILED, 0, a=FORMER_PRIMARY b=PRIMARY", "RESPONSIVE, 4, a=PRIMARY b=STORAGE"})
+    void keepsDrainedStandbyOfHeavyShardUntilItsReplacementIsCurrent(Liveness liveness, int tick, String expectedRoles) {
+        fixture.isHeavy = true;
+        fixture.policy = VerificationPolicy.PREFERRED;
+        addThreeMembers();
+        fixture.addMembers(ReplicaRole.STANDBY, "b");
+        fixture.setHealth("b", Liveness.RESPONSIVE, Impairment.DRAINED);
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        assertTrue(fixture.planRoles().startsWith("a=PRIMARY b=STANDBY c=STANDBY"));
+
+        fixture.setReplica("c", COMMITTED_TICK, tick);
+        fixture.setHealth("a", liveness);
+        String roles = fixture.planRoles();
+        assertTrue(roles.startsWith(expectedRoles), roles);
+    }
+
+    @Test
+    void returnsHeavyShardToDrainedPrimaryInsteadOfReplaying() {
+        fixture.isHeavy = true;
+        addThreeMembers();
+        fixture.namesWithoutMemory.add("c");
+        fixture.setHealth("a", Liveness.FAILED, Impairment.DRAINED);
+        fixture.planRoles();
+        assertEquals("b", fixture.placement.getPrimaryName(0));
+
+        fixture.setHealth("a", Liveness.RESPONSIVE, Impairment.DRAINED);
+        fixture.planRoles();
+        assertEquals("a", fixture.placement.getPrimaryName(0));
+    }
+
     @Test
     void awaitsOtherHoldersOfHeavyShardBrieflyAfterRestart() {
         fixture.isHeavy = true;
