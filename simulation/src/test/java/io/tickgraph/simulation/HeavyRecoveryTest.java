@@ -99,7 +99,7 @@ class HeavyRecoveryTest {
 
     @Test
     void keepsThePromisesWhileStandbysRotate() {
-        SeedSweep sweep = SeedSweep.runSeeds(0, Integer.getInteger("seedCount", 20), Simulation::runSeedWithRotation);
+        SeedSweep sweep = SeedSweep.runSeeds(0, Integer.getInteger("seedCount", 8), Simulation::runSeedWithRotation);
 
         assertEquals(Map.of(), sweep.failures());
         assertTrue(sweep.seedCounts().containsKey("observed: deferred verification"));

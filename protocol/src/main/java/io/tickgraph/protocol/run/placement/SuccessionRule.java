@@ -54,7 +54,8 @@ final class SuccessionRule {
         }
         int shard = assignment.shard();
         WorkerState worker = view.getWorker(successor);
-        boolean endsTakeover = view.isRebuilding(primary, shard) && new DrainedExecutors(view, occupancy).isCurrent(worker, shard);
+        boolean endsTakeover =
+                view.isRebuilding(primary, shard) && new DrainedExecutors(view, occupancy).isCurrent(worker, shard);
         if ((worker.health().isAvoided() && !endsTakeover)
                 || hasLostExecutor(successor, primary, shard)
                 || yieldsMemory(primary, shard)

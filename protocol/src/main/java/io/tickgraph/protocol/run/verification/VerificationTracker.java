@@ -307,7 +307,8 @@ public final class VerificationTracker {
         lastSettledTick = settledTick;
         boolean lacksStandby = IntStream.range(0, shards.length)
                 .anyMatch(shard -> isStalled && !shards[shard].hasStandby && reports.defersReplay(shard));
-        nanosSinceRebuild = isStalled ? nanosSinceRebuild + elapsedNanos / (lacksStandby ? 1 : STANDBY_INTERVAL_COUNT) : 0;
+        nanosSinceRebuild =
+                isStalled ? nanosSinceRebuild + elapsedNanos / (lacksStandby ? 1 : STANDBY_INTERVAL_COUNT) : 0;
         nanosSinceEnd += run.lifecycle().phase().isTerminal() ? elapsedNanos : 0;
         boolean isAtRest = !run.lifecycle().acceptsCommits() || run.getCommittedTick() == spec.finalTick();
         if (isAtRest || nanosSinceRebuild > rebuildIntervalNanos) {

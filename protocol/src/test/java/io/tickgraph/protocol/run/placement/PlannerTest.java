@@ -142,7 +142,8 @@ class PlannerTest {
 
     @ParameterizedTest
     @CsvSource({"FAILED, 0, a=FORMER_PRIMARY b=PRIMARY", "RESPONSIVE, 4, a=PRIMARY b=STORAGE"})
-    void keepsDrainedStandbyOfHeavyShardUntilItsReplacementIsCurrent(Liveness liveness, int tick, String expectedRoles) {
+    void keepsDrainedStandbyOfHeavyShardUntilItsReplacementIsCurrent(
+            Liveness liveness, int tick, String expectedRoles) {
         fixture.isHeavy = true;
         fixture.policy = VerificationPolicy.PREFERRED;
         addThreeMembers();
