@@ -59,6 +59,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [Scenario loading](scenario-loading.md)
 - [Selecting exactly N eligible vertices in each tick](selections.md)
 - [Results that outlive their model's code](stored-results.md)
+- [The sampler of `calibrate`](calibration.md)
 - [Executing a sweep](sweep.md)
 - [A sweep's members as tasks](sweep-tasks.md)
 - [Individual factors, variants, immunity and demography](variants-and-demography.md)
