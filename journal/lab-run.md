@@ -1,7 +1,9 @@
 # 400 million people for 20,000 ticks
 
-The goals were 14 minutes on 256 cores under faults, and a median commit gap of 0.6 s at a pause. **Both are missed:** 16.2 minutes
-and 1.59 s. Nothing was changed for this size; the measurements show what should be.
+With the default settings, the run takes 10.8 minutes against a goal of 8; see [the last section](#with-the-event-method-and-two-executions).
+
+For the first run, the goals were 14 minutes on 256 cores under faults, and a median commit gap of 0.6 s at a pause. **Both were missed:** 16.2 minutes
+and 1.59 s, with `per_tick` and one execution.
 
 ## Method
 
@@ -89,3 +91,30 @@ The goals are for 8, 64 and 256 machines of 2 cores, and **those were not run**.
 
 With the event method and two executions, does the run take under 8 minutes with the standard faults, and do its first 500 ticks equal the reference engine's? Three
 copies of its graph need 174 GB, and eight machines [did not predict 60](#wrong-guesses), so it takes the 60 machines of the target.
+
+## With the event method and two executions
+
+The build and method of [the main job](where-the-time-goes.md#with-the-default-settings), with scenario seed 270110 and graph seed 51127, on 60 workers and 4 coordinators of 4 cores. One run. Generating and replicating
+the graph took 146 s. **The goal of 8 minutes is missed:** 647 s, or 31.7 ms per tick, with `verified_tick` 20,000. That is 51 million person-ticks per second and worker core.
+
+| Fault | Count | Commit gap, s: median, longest |
+|---|--:|---|
+| Pause | 66 | 1.27, 9.75 |
+| Power loss; the second machine had just lost its primaries | 3 | 1.09, 6.77 |
+| Partition | 1 | 1.43 |
+| The run's coordinator killed as a worker pauses | 1 | 8.01 |
+
+| Tick | 0 | 100 | 300 | 500 | 20,000 |
+|---|---|---|---|---|---|
+| Digest | `e4121e1cf75e0248` | `816636c87a05b48e` | `d121cd871d0480f6` | `c6dc237edf919052` | `164d37778acbad8b` |
+
+The header and the first 501 rows of `ticks.csv` have the SHA-256 `c58c5b437f4e9a920776e7727e3776e097e4d11dbe65f041cf938feea622b802`.
+
+From every fourth tick of the trace: half of the workers have reported after 8.7 ms, 90% after 16.8 and the last after 31.4. About 49 workers have primaries, whose executors take 1,760 core-ms per tick.
+The machines spend 28% in compute threads and 31% in replays, and are 20% idle.
+
+**The tail is half of a tick, and here it is CPU time.** In 48% of the ticks the last worker's shards waited for a core. A shard takes 7 ms, so a worker with six on four cores needs two
+rounds; the trace cannot tell that from a lagging standby that precedes them. In 29% its release or report was late.
+
+**The long gaps follow two faults in one shard.** In each of the ten above 4 s, some shard's only standby had become a member in the last 30 s. A graph file has 230 MB, and a pause comes every 10 s,
+so the replacement for one pause is not ready at the next.

@@ -38,6 +38,9 @@ The replay has no uncompiled code, reserves or commits, so it shows only the cos
 A substitute also no longer skips checkpoints beside a standby. After a failover, two became standbys with checkpoints that were 900 ticks old, for gaps of 1.2 and 1.5 s. They were substitutes
 because a worker that was paused during the failover might have had their shards. The next run showed that again, with a gap of 1.5 s, so the replacement of a known member now always fetches the graph file.
 
+On a second cluster, whose hosts stole up to 22%, the rule left out one machine. The first 150 ticks took 12.7 s, and the longest gap of [a whole main job](where-the-time-goes.md#with-the-default-settings) was 1.5 s. The hosts
+differ, so **the rule's own gain is not measured**. Half of that start was still one machine, which was last in most ticks without being late beforehand.
+
 ## What gained nothing
 
 The same run drew options for all workers anew in each second, and changed the placement by tick number. The regression's standard error is 0.9 ms, and two options that

@@ -6,20 +6,103 @@ One host has no network and one speed. On 32 machines of 2 cores, with release 0
 90% and all of the workers finished a tick, what do the machines do until then, and why is the last one last? The smallest cluster that
 answers it is the standard one, since the number of machines causes the tail.
 
-After 0.3.0, three more:
+After 0.3.0:
 
 1. Where do the 10 to 14 s until the first commit go? Page faults of a new virtual machine, the network and 2 cores for compilers and loads differ from
    a development machine, and the coordinator's share grows with shards and workers. So it takes the standard cluster, for a few minutes.
 2. With the event kernel and few primary machines, what bounds a tick and a pause? That needs the standard cluster, for its choice of quiet hosts.
 3. What is the ratio to 0.3.0 on the standard cluster, under the standard faults?
 4. Why does the product's barrier take twice the C program's? Do replays in idle time delay the network, and do reserves or 16 primary machines shorten a tick under pauses? The delays
-   are the maximum over 28 virtual machines, which one host cannot show. One run on the standard cluster switches these options in turn. [They do not](late-machines.md#what-gained-nothing).
+   are the maximum over 28 virtual machines, which one host cannot show. One run on the standard cluster switches these options in turn. [None gained](late-machines.md#what-gained-nothing).
 5. With the default settings and without late machines at the start, what do the whole main job and its ratio to 0.3.0 come to, and what do 8 workers per machine and an archive cost?
    Those figures are defined on the standard cluster.
 
-## After 0.3.0, with the event method
+## With the default settings
 
-Commit 059eba5f with `transmission_method = "event"`, which is not yet the default, and otherwise default settings. 50 million people, 256 shards, 20,000 ticks, new processes
+Commit eb229cbc with [the rule for late machines](late-machines.md). 50 million people, 256 shards, 20,000 ticks, scenario seed 270110 and graph seed 51127, on new processes on 32 workers and 4
+coordinators of 2 cores (AMD EPYC). Prevalence was 5.6%, `verified_tick` 20,000 and the last digest `eed2bf1801c28ab7`. One run, with the trace on.
+
+**The faults.** 42 pauses; the limit of four at a time skipped 24. The coordinator was killed at tick 7,500. The three power losses and the partition came 6 to 12 s after their
+ticks, and hit 4 to 18 primaries each. A machine without power was also cut off, so it was silent.
+
+| | Seconds | ms per tick |
+|---|--:|--:|
+| **Measured**, from submission to completion | **349** | 17.5 |
+| Of that: until the first commit; then until tick 100 | 6; 7 | |
+| Of that: until 90% of the workers had reported | 231 | 11.6 |
+| Of that: the tail, from 90% to the last | 101 | 5.1 |
+| **Limit** on these 32 machines | **210 to 310** | 10.5 to 15.5 |
+
+The limit is counted as [for 0.3.0](#release-030). The C program took 15.0, 13.9 and 18.0 ms per barrier just before, and 11.5, 9.3 and 10.4 ms twelve minutes after. The job takes 1.1 to 1.7 times the limit.
+
+| Mean ms after the release | Half of the workers | 90% | The last |
+|---|--:|--:|--:|
+| Release has arrived | 2.3 | 3.4 | 5.8 |
+| Inbox is complete | 2.8 | 6.0 | 8.4 |
+| Shards are executed | 4.9 | 8.7 | 12.5 |
+| Report has arrived | 7.4 | 11.6 | 16.6 |
+
+| ms | Mean | Median | 99th percentile | Longest |
+|---|--:|--:|--:|--:|
+| Tick, from release to last report | 16.7 | 13.9 | 58.6 | 531 |
+| Gap between commits, at a client | 90 | 77 | 281 | 1,532 |
+| The gap at a pause | | 290 | | 1,532 |
+
+The primaries' executors took 195 ms per tick, on 21 to 26 workers. The run made 510 shard takeovers and 379 migrations.
+
+| A worker's primaries, until 90% have reported | Mean ms | Percent |
+|---|--:|--:|
+| Release and report in transit | 5.8 | 50 |
+| Waiting for batches | 0.9 | 7 |
+| Executing shards, or waiting for a core | 1.3 | 11 |
+| Waiting for other workers; early work and followers run meanwhile | 3.7 | 32 |
+
+| Percent of a worker machine, whole run | Mean | Lowest | Highest |
+|---|--:|--:|--:|
+| Compute threads: mostly primaries | 17.1 | 8.1 | 32.2 |
+| Replay threads: standbys and reserves | 22.3 | 11.8 | 33.5 |
+| Sending and receiving: event loop | 6.7 | 4.6 | 8.5 |
+| Captures and other background threads | 2.0 | 1.3 | 4.0 |
+| JIT compiler | 3.0 | 1.8 | 6.6 |
+| The rest: other threads, the machines' network tunnel and interrupts | 11 | | |
+| Stolen by the host | 4.8 | 0.3 | 21.7 |
+| Idle | 32.6 | 12.1 | 53.8 |
+| Disk busy, beside all that (7.2 MB/s written; 6.0 MB/s sent) | 4.3 | 2.6 | 9.5 |
+
+| Why the last worker was last | Percent of ticks | Tail, s |
+|---|--:|--:|
+| **Its release or report was late** | **53** | **55** |
+| Its shards waited for a core | 19 | 21 |
+| It waited for batches | 19 | 15 |
+| More work | 5 | 5 |
+| A slower machine: equal work took longer | 3 | 4 |
+| A fault or a migration changed a primary | 1 | 2 |
+
+[The alternated runs](../docs/performance.md#results) followed on the same machines. Their hosts stole up to 33% of one worker's time from 0.3.0, and up to 15% from this build. Being faster, it met
+4 or 5 pauses where 0.3.0 met 6.
+
+| | Target | Measured |
+|---|--:|--:|
+| As a part of 0.3.0's time | 0.30 | **0.52 per tick, 0.54 in all; missed** |
+| `per_tick`, one run | 0.75 | 0.83 per tick, 0.80 in all; missed |
+| 8 workers per machine against one, one run with 6 pauses | 1.15 | 1.17; missed |
+| `floor` from tick 1,000, against the C program on its 16 machines | 1.3 | 1.0: 9.7 ms against 9.5 to 10.8 |
+| Commit gap at a pause: median, longest | 0.3 s, 1 s | 0.29 s; 1.53 s, missed at 2 of 42 |
+| At a power loss; at the coordinator's kill | 0.6 s; 1.5 s | 0.28 s; 0.79 s |
+| First commit | 4 s | 5.1 to 6.4 s; missed |
+
+An archive on one MinIO machine received the graph in the first 50 s of a run of 9,000 ticks, and then about 0.25 GB a minute. Ticks 1,000 to 3,000 took 17.8 ms, against 16.8 in the main job,
+and the whole run 16.6. The submission took 6 s instead of 2.4. That is one run without an alternation, so a cost below 10% would not show.
+
+**What stands in the way.** 0.3.0 took 37 ms per tick here, so the target is 11 ms, which is the C program's barrier without any work. Transit and batches take 6.7 of the 11.6 ms until 90%, and
+cause 69 of the tail's 101 s. A third of the CPU time is idle, and [neither replays nor reserves lengthen a tick](late-machines.md#what-gained-nothing). Only fewer machines in the barrier would help. On 16, the median tick is up to
+3 ms shorter, but each pause then costs more than that gains, because one follower restores a whole group.
+
+The failover without a fault that is mentioned below did not recur in these runs.
+
+## With the event method, before it was the default
+
+Commit 059eba5f with `transmission_method = "event"`, and otherwise default settings. 50 million people, 256 shards, 20,000 ticks, new processes
 and an unused run seed, on 32 workers and 4 coordinators of 2 cores (AMD EPYC). Prevalence was 5.6%. `verified_tick` was 20,000. The digests of ticks 0 to 1,700 equal the
 reference engine's, which computes 1.3 ticks per second on 8 cores; **the later ones were not compared with it**. One run, with the trace on.
 
@@ -85,7 +168,7 @@ That at the partition was 0.43 s, and at the coordinator's kill 1.19 s. The run 
 
 ### Against the targets
 
-[The alternated runs](../docs/performance.md#results) used a second standard cluster, whose workers lost 1 to 8% of their CPU time. The C program took 9.9 to 14.4 ms there, ten minutes before.
+The alternated runs, of 68, 96 and 77 s against 128, 132 and 126 s, used a second standard cluster, whose workers lost 1 to 8% of their CPU time. The C program took 9.9 to 14.4 ms there, ten minutes before.
 A run of 2,101 ticks spends a larger share on its start and on uncompiled code than the main job, so its time per tick is the better estimate of that job's ratio. No whole job of 0.3.0 ran beside these.
 The three event runs took 0.51, 0.75 and 0.58 of 0.3.0's time per tick, and their median gaps at a pause were 0.36, 0.62 and 2.06 s.
 In the second, the coordinator's host stole much of its time, and the run left it only at tick 1,021. The third had a failover at its first pause, although no coordinator was stopped; its cause is unknown.
