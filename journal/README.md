@@ -130,6 +130,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [The cost of a run's coordinator](coordinator-cost.md)
 - [Automatic snapshots](automatic-snapshots.md)
 - [Shards of 3 GB without standbys](heavy-recovery.md)
+- [Recovering heavy shards quickly](heavy-takeover.md)
 - [Restarting a whole cluster](restart-time.md)
 - [Restarting all workers while the coordinators stay up](mass-restart.md)
 - [Backups on the coordinators](backups.md)
