@@ -86,7 +86,7 @@
                   <arg value="git --git-dir=.git describe --always --dirty --abbrev=40 --exclude='*' || true"/>
                 </exec>
                 <property name="commit" value=""/>
-                <echo file="${project.build.outputDirectory}/io/tickgraph/engine/results/commit.txt" message="${commit}"/>
+                <echo file="${project.build.outputDirectory}/io/tickgraph/results/commit.txt" message="${commit}"/>
               </target>
             </configuration>
           </execution>

@@ -2,10 +2,10 @@ package io.tickgraph.benchmarks;
 
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

@@ -1,13 +1,13 @@
 package io.tickgraph.cli;
 
 import io.tickgraph.cli.client.RunResults;
-import io.tickgraph.engine.results.OutputParts;
-import io.tickgraph.engine.results.OutputTables;
-import io.tickgraph.engine.results.TableWriter;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphJson;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.results.OutputParts;
+import io.tickgraph.results.OutputTables;
+import io.tickgraph.results.TableWriter;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.StoredSchema;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.OutputStatus;

@@ -1,7 +1,7 @@
 package io.tickgraph.cli;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.reference.ModelFailureException;
+import io.tickgraph.reference.ModelFailureException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

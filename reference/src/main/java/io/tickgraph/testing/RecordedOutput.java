@@ -3,7 +3,7 @@ package io.tickgraph.testing;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.RowTable;
-import io.tickgraph.engine.scenario.OutputSink;
+import io.tickgraph.scenario.OutputSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

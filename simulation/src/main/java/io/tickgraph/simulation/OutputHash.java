@@ -5,7 +5,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.output.OutputDecoder;
-import io.tickgraph.engine.scenario.OutputSink;
+import io.tickgraph.scenario.OutputSink;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.coordinator.NeededReplicas;
 import io.tickgraph.protocol.state.Activity;
@@ -12,6 +11,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobFiles;
 import java.util.List;
 import java.util.Objects;

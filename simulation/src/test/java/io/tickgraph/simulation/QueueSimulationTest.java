@@ -4,7 +4,6 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
@@ -14,6 +13,7 @@ import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Ownership;
@@ -11,6 +10,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.scenario.StoredSchema;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

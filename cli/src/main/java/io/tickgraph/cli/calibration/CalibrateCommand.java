@@ -2,12 +2,12 @@ package io.tickgraph.cli.calibration;
 
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.cli.sweep.SweepRunner;
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.OutputDirectory;
-import io.tickgraph.engine.scenario.InputFileRecorder;
-import io.tickgraph.engine.scenario.Sweep;
-import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.OutputDirectory;
+import io.tickgraph.scenario.InputFileRecorder;
+import io.tickgraph.scenario.Sweep;
+import io.tickgraph.scenario.SweepFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.tickgraph.cli.calibration;
 
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.cli.sweep.TableFile;
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.TableColumn;
-import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.TableColumn;
+import io.tickgraph.results.TableColumn.SqlType;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;

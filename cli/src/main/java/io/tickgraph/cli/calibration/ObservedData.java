@@ -3,7 +3,7 @@ package io.tickgraph.cli.calibration;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.cli.sweep.CounterSeries;
-import io.tickgraph.engine.scenario.ObservationModel;
+import io.tickgraph.scenario.ObservationModel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.tickgraph.cli.calibration;
 
 import io.tickgraph.cli.sweep.ObservationNoise;
-import io.tickgraph.engine.scenario.ObservationModel;
+import io.tickgraph.scenario.ObservationModel;
 import java.util.Arrays;
 import org.apache.commons.math3.linear.MatrixUtils;
 import org.apache.commons.math3.random.RandomGenerator;

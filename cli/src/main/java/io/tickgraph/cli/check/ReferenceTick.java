@@ -1,7 +1,7 @@
 package io.tickgraph.cli.check;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.results.CsvWriter;
 import io.tickgraph.server.api.CommittedTick;
 import java.io.BufferedReader;
 import java.io.IOException;

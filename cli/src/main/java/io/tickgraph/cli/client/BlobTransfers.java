@@ -1,7 +1,7 @@
 package io.tickgraph.cli.client;
 
-import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.results.ResultTasks;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.BlobList;
 import io.tickgraph.storage.BlobRef;

@@ -3,7 +3,6 @@ package io.tickgraph.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
@@ -13,6 +12,7 @@ import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.ScenarioSource;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.scenario.Scenario;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.ArchiveRequest;
 import io.tickgraph.server.api.AuditStatus;

@@ -1,10 +1,10 @@
 package io.tickgraph.cli.client;
 
 import io.tickgraph.api.ResultSchema;
-import io.tickgraph.engine.results.OutputParts;
-import io.tickgraph.engine.results.OutputTables;
-import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.protocol.state.Artifacts;
+import io.tickgraph.results.OutputParts;
+import io.tickgraph.results.OutputTables;
+import io.tickgraph.results.ResultTasks;
 import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tickgraph.cli.client;
 
-import io.tickgraph.engine.results.OutputParts;
 import io.tickgraph.protocol.state.Artifacts;
+import io.tickgraph.results.OutputParts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

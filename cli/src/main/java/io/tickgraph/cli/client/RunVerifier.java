@@ -1,10 +1,10 @@
 package io.tickgraph.cli.client;
 
-import io.tickgraph.engine.reference.LineageExecution;
-import io.tickgraph.engine.reference.ModelFailureException;
-import io.tickgraph.engine.reference.TickSummary;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.reference.ModelFailureException;
+import io.tickgraph.reference.TickSummary;
+import io.tickgraph.results.reference.LineageExecution;
 import io.tickgraph.server.api.CommittedTick;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,13 +4,13 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
-import io.tickgraph.engine.results.GraphExporter;
-import io.tickgraph.engine.results.LockFile;
-import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphSchema;
+import io.tickgraph.results.GraphExporter;
+import io.tickgraph.results.LockFile;
+import io.tickgraph.scenario.OutputFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

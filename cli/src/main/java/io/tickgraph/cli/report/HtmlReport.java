@@ -2,8 +2,8 @@ package io.tickgraph.cli.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tickgraph.engine.results.BuildInfo;
-import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.results.BuildInfo;
+import io.tickgraph.results.PendingFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.console.ProgressBar;
-import io.tickgraph.engine.reference.ReferenceRun;
-import io.tickgraph.engine.reference.TickSummary;
-import io.tickgraph.engine.results.RunDetails;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.reference.TickSummary;
+import io.tickgraph.results.RunDetails;
+import io.tickgraph.results.reference.ReferenceRun;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

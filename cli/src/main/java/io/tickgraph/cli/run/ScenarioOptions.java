@@ -1,9 +1,9 @@
 package io.tickgraph.cli.run;
 
-import io.tickgraph.engine.results.OutputDirectory;
-import io.tickgraph.engine.scenario.InputFileRecorder;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.results.OutputDirectory;
+import io.tickgraph.scenario.InputFileRecorder;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

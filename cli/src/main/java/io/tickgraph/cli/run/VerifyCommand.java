@@ -7,7 +7,7 @@ import io.tickgraph.cli.client.RunSource;
 import io.tickgraph.cli.client.RunVerifier;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
-import io.tickgraph.engine.verify.DirectoryVerifier;
+import io.tickgraph.results.verify.DirectoryVerifier;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.archive.Archive;
 import io.tickgraph.server.archive.store.ArchiveUrl;

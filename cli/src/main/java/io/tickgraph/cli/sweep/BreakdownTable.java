@@ -1,10 +1,10 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Parameter;
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.TableColumn;
-import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.TableColumn;
+import io.tickgraph.scenario.Sweep;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ResultRows;
 import io.tickgraph.graph.table.FormulaEscape;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ResultRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

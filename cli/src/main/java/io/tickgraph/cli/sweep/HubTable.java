@@ -1,12 +1,12 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.TickCalendar;
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.TableColumn;
-import io.tickgraph.engine.results.TableColumn.SqlType;
-import io.tickgraph.engine.scenario.HubSettings;
-import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.TableColumn;
+import io.tickgraph.results.TableColumn.SqlType;
+import io.tickgraph.scenario.HubSettings;
+import io.tickgraph.scenario.Sweep;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;

@@ -2,11 +2,11 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.member.LocalExecution;
-import io.tickgraph.engine.member.ResultHashes;
-import io.tickgraph.engine.member.StateFiles;
-import io.tickgraph.engine.results.Provenance;
-import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.results.Provenance;
+import io.tickgraph.results.member.LocalExecution;
+import io.tickgraph.results.member.ResultHashes;
+import io.tickgraph.results.member.StateFiles;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

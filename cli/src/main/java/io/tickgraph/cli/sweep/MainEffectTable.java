@@ -3,7 +3,7 @@ package io.tickgraph.cli.sweep;
 import static io.tickgraph.cli.report.HtmlReport.escapeMarkup;
 import static io.tickgraph.cli.sweep.ReportText.formatNumber;
 
-import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.scenario.Sweep;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.engine.member.LocalExecution;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.results.member.LocalExecution;
 import java.util.stream.IntStream;
 
 /** Estimates the memory of one execution of a sweep's member, without the graph. */

@@ -1,6 +1,6 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.TableColumn;
+import io.tickgraph.results.TableColumn;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

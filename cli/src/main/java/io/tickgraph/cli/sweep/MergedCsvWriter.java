@@ -3,8 +3,8 @@ package io.tickgraph.cli.sweep;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ResultTasks;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ResultTasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

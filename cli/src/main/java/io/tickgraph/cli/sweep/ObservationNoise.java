@@ -1,6 +1,6 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.scenario.ObservationModel;
+import io.tickgraph.scenario.ObservationModel;
 import org.apache.commons.math3.distribution.GammaDistribution;
 import org.apache.commons.math3.distribution.PoissonDistribution;
 import org.apache.commons.math3.random.RandomGenerator;

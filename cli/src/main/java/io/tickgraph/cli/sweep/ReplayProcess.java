@@ -1,16 +1,16 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.CorruptStateException;
-import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.member.LocalExecution;
-import io.tickgraph.engine.member.ResultHashes;
-import io.tickgraph.engine.member.StateFiles;
-import io.tickgraph.engine.results.Provenance;
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.results.Provenance;
+import io.tickgraph.results.member.LocalExecution;
+import io.tickgraph.results.member.ResultHashes;
+import io.tickgraph.results.member.StateFiles;
+import io.tickgraph.scenario.Lineages;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.jar.ExitReporter;
 import io.tickgraph.server.jar.ChildJvm;
 import io.tickgraph.server.jar.FramedOutput;
 import io.tickgraph.storage.RecordCodec;

@@ -1,6 +1,6 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.scenario.Sweep;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;

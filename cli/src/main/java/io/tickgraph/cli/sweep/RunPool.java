@@ -1,7 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.scenario.Sweep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,17 +1,17 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.results.BuildInfo;
-import io.tickgraph.engine.results.PendingFile;
-import io.tickgraph.engine.results.Provenance;
-import io.tickgraph.engine.results.ResultDirectory;
-import io.tickgraph.engine.results.RunFile;
-import io.tickgraph.engine.results.TicksWriter;
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.results.BuildInfo;
+import io.tickgraph.results.PendingFile;
+import io.tickgraph.results.Provenance;
+import io.tickgraph.results.ResultDirectory;
+import io.tickgraph.results.RunFile;
+import io.tickgraph.results.TicksWriter;
+import io.tickgraph.scenario.Lineages;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.Sweep;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

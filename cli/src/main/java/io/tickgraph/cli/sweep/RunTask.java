@@ -1,10 +1,10 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.local.TickTotals;
-import io.tickgraph.engine.results.Provenance;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.results.Provenance;
+import io.tickgraph.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.local.TickTotals;
-import io.tickgraph.engine.member.StateFiles;
-import io.tickgraph.engine.results.BuildInfo;
-import io.tickgraph.engine.results.Provenance;
-import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.results.BuildInfo;
+import io.tickgraph.results.Provenance;
+import io.tickgraph.results.member.StateFiles;
+import io.tickgraph.scenario.Scenario;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

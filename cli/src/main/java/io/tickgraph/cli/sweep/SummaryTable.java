@@ -1,6 +1,6 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.results.CsvWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

@@ -1,8 +1,8 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.scenario.InputFileRecorder;
-import io.tickgraph.engine.scenario.Sweep;
-import io.tickgraph.engine.scenario.SweepFile;
+import io.tickgraph.scenario.InputFileRecorder;
+import io.tickgraph.scenario.Sweep;
+import io.tickgraph.scenario.SweepFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

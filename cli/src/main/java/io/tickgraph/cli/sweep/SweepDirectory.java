@@ -1,7 +1,7 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.OutputDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

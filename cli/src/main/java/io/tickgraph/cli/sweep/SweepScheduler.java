@@ -2,9 +2,9 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
 import io.tickgraph.cli.console.ProgressBar;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.Sweep;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.ManifestFile;
-import io.tickgraph.engine.results.PendingFile;
-import io.tickgraph.engine.results.TableColumn;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.ManifestFile;
+import io.tickgraph.results.PendingFile;
+import io.tickgraph.results.TableColumn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.sweep.TaskMemory;
+import io.tickgraph.scenario.Lineages;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.Sweep;
 import io.tickgraph.server.api.ClusterStatus;
 import java.util.List;
 import java.util.OptionalLong;

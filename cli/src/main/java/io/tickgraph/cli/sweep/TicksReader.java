@@ -1,8 +1,8 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
-import io.tickgraph.engine.results.CsvWriter;
-import io.tickgraph.engine.results.TicksWriter;
+import io.tickgraph.results.CsvWriter;
+import io.tickgraph.results.TicksWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;

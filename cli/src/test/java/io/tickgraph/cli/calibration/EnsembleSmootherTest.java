@@ -3,8 +3,8 @@ package io.tickgraph.cli.calibration;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.ObservationModel;
-import io.tickgraph.engine.scenario.ObservationModel.Likelihood;
+import io.tickgraph.scenario.ObservationModel;
+import io.tickgraph.scenario.ObservationModel.Likelihood;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.DoubleStream;

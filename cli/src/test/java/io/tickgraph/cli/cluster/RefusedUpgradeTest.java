@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
@@ -19,6 +18,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.CoordinatorEndpoint;

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.cli.run.CommandRunner;
-import io.tickgraph.engine.results.LockFile;
-import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.results.LockFile;
+import io.tickgraph.results.ResultDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

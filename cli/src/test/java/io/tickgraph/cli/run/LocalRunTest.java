@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.cluster.LocalCluster;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.scenario.Scenario;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.cli.client.ClusterClient;
-import io.tickgraph.engine.results.OutputDirectory;
+import io.tickgraph.results.OutputDirectory;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.config.ClusterFile;

@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.run.CommandRunner;
 import io.tickgraph.cli.run.TemporaryCluster;
-import io.tickgraph.engine.verify.DirectoryVerifier;
+import io.tickgraph.results.verify.DirectoryVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.tickgraph.cli.sweep;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.results.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.run.CommandRunner;
-import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.scenario.SweepFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.ResultRows;
+import io.tickgraph.results.ResultRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

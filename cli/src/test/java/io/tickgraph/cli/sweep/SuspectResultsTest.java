@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.cli.client.ClusterClient;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.ScenarioSource;
+import io.tickgraph.scenario.Scenario;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteReader;
-import io.tickgraph.engine.scenario.OutputSink;
+import io.tickgraph.scenario.OutputSink;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

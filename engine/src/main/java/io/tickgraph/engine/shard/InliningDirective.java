@@ -2,8 +2,8 @@ package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.jar.runtime.JarBlockProgram;
-import io.tickgraph.engine.jar.runtime.ScopedProgram;
+import io.tickgraph.scenario.jar.runtime.JarBlockProgram;
+import io.tickgraph.scenario.jar.runtime.ScopedProgram;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

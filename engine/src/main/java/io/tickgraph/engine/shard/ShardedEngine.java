@@ -5,9 +5,9 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.scenario.ModelLoader;
+import io.tickgraph.scenario.Scenario;
 
 /** The sharded engine, which workers execute. */
 public final class ShardedEngine implements Engine {

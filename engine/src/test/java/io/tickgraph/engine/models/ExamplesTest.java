@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Model;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

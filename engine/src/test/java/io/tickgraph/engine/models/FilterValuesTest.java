@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.testing.GraphRows;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphSchema;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongFunction;

@@ -3,8 +3,8 @@ package io.tickgraph.engine.models;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

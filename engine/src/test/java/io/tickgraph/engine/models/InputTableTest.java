@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ScenarioHistory;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.scenario.ModelLoader;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

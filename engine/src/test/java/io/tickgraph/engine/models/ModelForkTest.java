@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

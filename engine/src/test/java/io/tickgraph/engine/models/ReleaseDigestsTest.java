@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.HexFormat;

@@ -6,7 +6,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.output.OutputDecoder;
-import io.tickgraph.engine.scenario.OutputSink;
+import io.tickgraph.scenario.OutputSink;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

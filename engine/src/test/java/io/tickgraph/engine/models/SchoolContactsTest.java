@@ -2,10 +2,10 @@ package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.importer.ImportFormat;
 import io.tickgraph.graph.importer.ImportOptions;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.reference.ReferenceEngine;
-import io.tickgraph.engine.scenario.ModelJars;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.reference.ReferenceEngine;
+import io.tickgraph.scenario.ModelJars;
+import io.tickgraph.scenario.ModelLoader;
+import io.tickgraph.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Timer;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.reference.ReferenceEngine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -25,7 +25,7 @@ import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.jar.runtime.ScopedProgram;
+import io.tickgraph.scenario.jar.runtime.ScopedProgram;
 import org.junit.jupiter.api.Test;
 
 final class InliningDirectiveTest {

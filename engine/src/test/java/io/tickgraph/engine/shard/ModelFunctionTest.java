@@ -31,7 +31,7 @@ import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.output.OutputDecoder;
-import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.RowTable;
-import io.tickgraph.engine.scenario.OutputSink;
+import io.tickgraph.scenario.OutputSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;

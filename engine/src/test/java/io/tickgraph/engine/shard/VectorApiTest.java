@@ -8,7 +8,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.jit.VectorApi;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,9 +5,9 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
+import io.tickgraph.scenario.ModelLoader;
+import io.tickgraph.scenario.Scenario;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

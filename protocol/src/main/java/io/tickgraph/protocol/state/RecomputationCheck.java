@@ -1,6 +1,6 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.StoredVersion;
+import io.tickgraph.scenario.StoredVersion;
 
 /**
  * The second execution of a recomputation's ticks. The history of an earlier release's run, and of its forks, has no comparable hash of the

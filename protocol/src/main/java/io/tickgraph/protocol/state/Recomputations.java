@@ -1,11 +1,11 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.verification.FaultAction;
 import io.tickgraph.protocol.verification.FaultHistory;
 import io.tickgraph.protocol.verification.FaultHistory.TickStatus;
 import io.tickgraph.protocol.verification.FaultKind;
 import io.tickgraph.protocol.verification.FaultPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;

@@ -12,7 +12,7 @@ public sealed interface RunChange {
      *
      * @param pace at the last of {@code ticks}; empty in the entries of releases 0.1.0 and 0.2.0
      * @param agreedTickCount how many of the first {@code ticks} two machines have executed; 0 unless the run {@linkplain
-     *     io.tickgraph.engine.scenario.VerificationPolicy#allowsDeferral allows deferral}
+     *     io.tickgraph.scenario.VerificationPolicy#allowsDeferral allows deferral}
      * @param awaitsVerification whether {@code ticks} are deferred until a {@link VerifyTicks}; false before format version 5
      */
     @StoredTag(0x4a39ddc3)

@@ -1,10 +1,10 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.StoredVersion;
-import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.scenario.Lineages;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.StoredVersion;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * @param memoryBytes the estimated memory of each shard's executor, topology included
  * @param storedOrigin becomes the last of {@code ancestors}, and is empty afterwards. Up to format version 4, it was stored
  * @param tickLogBytes the expected size of one tick's log records of all shards; 0 if unknown
- * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
+ * @param resultSchema the encoded {@link io.tickgraph.scenario.StoredSchema}; empty in a recomputation, and in
  *     the runs of releases 0.1.0 and 0.2.0
  * @param scenarioFile has the scenario, the plan and the schema. Unless the spec {@link #isResident}, {@code scenarioJson}
  *     has only what {@link StoredVersion} reads, and the other two are empty

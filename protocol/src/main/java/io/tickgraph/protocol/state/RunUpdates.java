@@ -1,9 +1,9 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.verification.FaultAction;
 import io.tickgraph.protocol.verification.FaultKind;
 import io.tickgraph.protocol.verification.FaultPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

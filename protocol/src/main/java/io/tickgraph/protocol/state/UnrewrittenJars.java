@@ -1,6 +1,6 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.StoredVersion;
+import io.tickgraph.scenario.StoredVersion;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package io.tickgraph.protocol.verification;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.verification.FaultHistory.Attempts;
 import io.tickgraph.protocol.verification.FaultHistory.TickStatus;
+import io.tickgraph.scenario.VerificationPolicy;
 
 /** Maps a fault and its history to an action. It implements the table of faults in docs/guarantees.md. */
 public final class FaultPolicy {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.ScenarioHistory;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -22,6 +21,7 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.tickgraph.protocol.admission;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.Collections;
 import java.util.List;

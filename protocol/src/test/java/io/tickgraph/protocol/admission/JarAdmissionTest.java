@@ -2,7 +2,6 @@ package io.tickgraph.protocol.admission;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -10,6 +9,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;

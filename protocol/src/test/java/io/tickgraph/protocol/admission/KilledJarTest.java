@@ -3,7 +3,6 @@ package io.tickgraph.protocol.admission;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -12,6 +11,7 @@ import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.tickgraph.protocol.state;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.RecordCodec;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.StoredVersion;
+import io.tickgraph.scenario.StoredVersion;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;

@@ -3,8 +3,8 @@ package io.tickgraph.protocol.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;

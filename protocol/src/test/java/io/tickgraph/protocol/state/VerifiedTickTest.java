@@ -2,7 +2,7 @@ package io.tickgraph.protocol.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;

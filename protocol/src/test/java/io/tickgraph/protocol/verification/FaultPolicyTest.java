@@ -2,9 +2,9 @@ package io.tickgraph.protocol.verification;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.verification.FaultHistory.Attempts;
 import io.tickgraph.protocol.verification.FaultHistory.TickStatus;
+import io.tickgraph.scenario.VerificationPolicy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

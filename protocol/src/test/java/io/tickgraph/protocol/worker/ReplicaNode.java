@@ -3,7 +3,6 @@ package io.tickgraph.protocol.worker;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.engine.BatchSet;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Role;
@@ -24,6 +23,7 @@ import io.tickgraph.protocol.worker.replication.CheckpointDownloader;
 import io.tickgraph.protocol.worker.replication.CheckpointServer;
 import io.tickgraph.protocol.worker.replication.LogFollower;
 import io.tickgraph.protocol.worker.replication.LogSender;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LocalDisk;
 import io.tickgraph.storage.LogPosition;

@@ -1,7 +1,7 @@
 package io.tickgraph.server.api;
 
-import io.tickgraph.engine.scenario.Lineages;
-import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.scenario.Lineages;
+import io.tickgraph.scenario.Scenario;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,9 +1,9 @@
 package io.tickgraph.server.http;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.StoredVersion;
 
 /** The limit on forking a fork that was stored with scenario version 3 or earlier. */
 final class StoredForks {

@@ -2,8 +2,8 @@ package io.tickgraph.server.http;
 
 import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.scenario.jar.ExitReporter;
 import io.tickgraph.server.jar.ChildJvm;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.tickgraph.server.jar;
 
-import io.tickgraph.engine.jar.ExitReporter;
-import io.tickgraph.engine.jar.JarStackTraces;
-import io.tickgraph.engine.jar.runtime.ScopedProgram;
+import io.tickgraph.scenario.jar.ExitReporter;
+import io.tickgraph.scenario.jar.JarStackTraces;
+import io.tickgraph.scenario.jar.runtime.ScopedProgram;
 import io.tickgraph.server.transport.SlackScheduler;
 import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.DataInputStream;

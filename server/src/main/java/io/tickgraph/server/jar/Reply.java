@@ -6,7 +6,7 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.TickResult;
-import io.tickgraph.engine.jar.JarStackTraces;
+import io.tickgraph.scenario.jar.JarStackTraces;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
 

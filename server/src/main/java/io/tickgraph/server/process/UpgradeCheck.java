@@ -1,9 +1,6 @@
 package io.tickgraph.server.process;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.StoredVersion;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.Artifacts;
 import io.tickgraph.protocol.state.ClusterState;
@@ -12,6 +9,9 @@ import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.scenario.ModelLoader;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.StoredVersion;
 import io.tickgraph.server.raft.StoredState;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;

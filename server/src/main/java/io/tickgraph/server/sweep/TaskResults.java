@@ -1,9 +1,9 @@
 package io.tickgraph.server.sweep;
 
-import io.tickgraph.engine.results.OutputDirectory;
-import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.results.OutputDirectory;
+import io.tickgraph.results.ResultDirectory;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.javalin.http.ServiceUnavailableResponse;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
@@ -14,6 +13,7 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunArchives;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.server.archive.store.ArchiveUrl;
 import io.tickgraph.storage.BlobRef;
 import java.lang.reflect.Proxy;

@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
@@ -25,6 +23,8 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.protocol.state.WorkerRecord;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.RunSpecs;

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.Scenario;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

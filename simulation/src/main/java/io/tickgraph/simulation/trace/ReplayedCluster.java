@@ -2,7 +2,6 @@ package io.tickgraph.simulation.trace;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.placement.ClusterView;
@@ -14,6 +13,7 @@ import io.tickgraph.protocol.run.placement.ShardMember;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.tickgraph.protocol.run.placement;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.BitSet;
 import java.util.Collection;

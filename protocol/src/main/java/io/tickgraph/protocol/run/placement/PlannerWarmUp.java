@@ -2,11 +2,11 @@ package io.tickgraph.protocol.run.placement;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

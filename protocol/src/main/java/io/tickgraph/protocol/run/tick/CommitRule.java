@@ -1,6 +1,6 @@
 package io.tickgraph.protocol.run.tick;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.LogPosition;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.run.verification;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
@@ -15,6 +14,7 @@ import io.tickgraph.protocol.verification.FaultAction;
 import io.tickgraph.protocol.verification.FaultHistory;
 import io.tickgraph.protocol.verification.FaultKind;
 import io.tickgraph.protocol.verification.FaultPolicy;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

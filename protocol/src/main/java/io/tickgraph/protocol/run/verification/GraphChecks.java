@@ -2,11 +2,11 @@ package io.tickgraph.protocol.run.verification;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.CommitRule;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;

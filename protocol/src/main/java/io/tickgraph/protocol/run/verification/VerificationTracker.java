@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run.verification;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.run.placement.ClusterView;
@@ -15,6 +14,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,5 +1,5 @@
 /**
- * The coordinator's side of a run's {@link io.tickgraph.engine.scenario.VerificationPolicy}: where each shard is executed a
+ * The coordinator's side of a run's {@link io.tickgraph.scenario.VerificationPolicy}: where each shard is executed a
  * second time, how long a commit waits for that, and the response to a fault. See journal/verification-policy.md.
  */
 package io.tickgraph.protocol.run.verification;

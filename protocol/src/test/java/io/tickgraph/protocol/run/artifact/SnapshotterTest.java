@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run.artifact;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
@@ -19,6 +18,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.ShardSet;

@@ -9,12 +9,12 @@ import static io.tickgraph.protocol.run.placement.ReplicaRole.SUCCESSOR;
 import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TICK;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

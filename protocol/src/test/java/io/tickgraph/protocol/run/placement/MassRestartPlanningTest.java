@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,12 +2,12 @@ package io.tickgraph.protocol.run.placement;
 
 import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TICK;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -6,10 +6,10 @@ import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TI
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Map;

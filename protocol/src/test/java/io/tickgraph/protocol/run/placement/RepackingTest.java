@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.ProtocolSettings;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;

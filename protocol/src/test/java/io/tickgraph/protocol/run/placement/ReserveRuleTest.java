@@ -4,9 +4,9 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static io.tickgraph.protocol.run.placement.PlannerFixture.COMMITTED_TICK;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
+import io.tickgraph.scenario.VerificationPolicy;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

@@ -7,11 +7,11 @@ import static io.tickgraph.protocol.run.tick.TestWindows.createTick;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
 import java.util.List;

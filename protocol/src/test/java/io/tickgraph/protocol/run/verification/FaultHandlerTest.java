@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run.verification;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.FakeServices;
@@ -14,6 +13,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.verification.FaultKind;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;

@@ -5,13 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.run.tick.CommitRule;
 import io.tickgraph.protocol.run.tick.CommitRule.Confirmation;
 import io.tickgraph.protocol.run.tick.TestWindows;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.LogPosition;
 import java.util.BitSet;
 import java.util.List;

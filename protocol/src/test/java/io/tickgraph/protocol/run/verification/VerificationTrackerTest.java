@@ -4,7 +4,6 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static io.tickgraph.protocol.run.TestReports.getPosition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.scenario.VerificationPolicy;
 import io.tickgraph.protocol.run.FakeServices;
 import io.tickgraph.protocol.run.tick.CommitRule;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
@@ -14,6 +13,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.scenario.VerificationPolicy;
 import io.tickgraph.storage.ShardSet;
 import java.util.Collections;
 import java.util.List;
