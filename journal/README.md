@@ -43,6 +43,8 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [State and random draws of the epidemic model](epidemic-state.md)
 - [State exports, graph exports and a sweep's merged tables](exports.md)
 - [Random values in a fork with another seed](fork-seeds.md)
+- [Lineages without a limit](long-lineages.md)
+- [Starting replicas from a snapshot](snapshot-links.md)
 - [One reader for the users' tables](input-tables.md)
 - [The second execution of a jar](jar-replay.md)
 - [Standbys by default](default-standbys.md)
@@ -61,6 +63,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [Results that outlive their model's code](stored-results.md)
 - [The sampler of `calibrate`](calibration.md)
 - [Executing a sweep](sweep.md)
+- [Saved states in a sweep](saved-states.md)
 - [A sweep's members as tasks](sweep-tasks.md)
 - [Individual factors, variants, immunity and demography](variants-and-demography.md)
 

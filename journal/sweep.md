@@ -28,8 +28,7 @@ The merge applies below 20,000 vertices per shard. That bound is an estimate fro
 1 GB of heap, the merge is skipped. The reference engine, which has no shards, was not
 tried: it builds its own copy of the graph for each run.
 
-A fork recomputes its parent's ticks instead of restoring a snapshot. That needs no stored state, and costs little when
-the fork is early in an outbreak. A late fork with many scenarios would gain from a shared snapshot.
+Forks first recomputed their parent's ticks, and now start from [saved states](saved-states.md).
 
 ## The second execution
 
