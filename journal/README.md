@@ -60,6 +60,7 @@ The development commits between release 0.3.0 and c33da9cd were combined into th
 - [Sampling transmissions at the sender](sampling.md)
 - [Scenario loading](scenario-loading.md)
 - [Selecting exactly N eligible vertices in each tick](selections.md)
+- [Capacities and seeds by stratum](stratified-inputs.md)
 - [Results that outlive their model's code](stored-results.md)
 - [The sampler of `calibrate`](calibration.md)
 - [Executing a sweep](sweep.md)
