@@ -74,7 +74,25 @@ benchmarks/driver/tick_times.py 1 --cluster CONFIGS/1/cluster.json --samples sam
 A rehearsal of these commands with 8 shards and 2,000 ticks generated the graph, and was stopped after 85 s without a result.
 The estimate assumes the tick time of 9 machines. Checkpoints are due by execution time and log size, so slower ticks raise it in proportion.
 
-## Question for real machines
+## On real machines
 
 With memory for 1.25 times the state, what do a pause, a kill and a lost disk cost when shards of 3 GB have machines, disks and links of their own, and is the final digest right? One
 host holds only a few such shards, and shares its disk between them.
+
+Commit cdf70466, `heavy` with 12,499,968 people in 64 shards of 3 GB on the `uniform` graph, and 80 workers of 2 cores and 8 GiB. One run; [heavy-takeover.md](heavy-takeover.md) has the
+mechanisms and the local figures. **It was cancelled at tick 19,610 of 20,000, after 26 minutes, and its digests were not checked:** `SignalAuditDigest` had not reached tick 9,500
+after 20 minutes on 4 shared cores. The run's digest of that tick is `0fbaddfb38394e2e`.
+
+| | Target | Measured |
+|---|--:|--:|
+| First commit | | 65 s |
+| Tick: median; 99th percentile | | 50 ms; 207 ms |
+| Commit gap at the two pauses | 15 s | 0.3 and 0.4 s |
+| At the kill; at the lost disk | 20 s | **28.9 s, missed**; 18.0 s |
+| Stops for verification, without a fault | | **148 s at tick 4,166, and 131 s at tick 17,939**; the longest gap was 86 s |
+| `verified_tick` | Catches up | Only at those stops. It trailed by up to 12,300 ticks, and was 17,939 at the end |
+| Takeovers without a fault | | 15, with gaps under 3 s outside those stops |
+| Checkpoints | | 2.1 TB in all; 87 MB in a worker's busiest second, for a budget of 67 |
+
+So the rotation of spare executors did not verify 64 shards in time, and rebuilding the primaries cost far more than all four faults. Only 3 ticks had no checkpoint
+in progress, so the cost of checkpoints is not measured.
