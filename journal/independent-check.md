@@ -449,3 +449,59 @@ test had only one ancestor. `ArchivingTest.keepsNoRunIdOfItsClusterInForkOfFork`
 | `DamagedProgramTest` has no memory for reserves | Keeps the replay that it tests |
 | `TraceTest`'s balancing has another synthetic load | Its limits are unchanged, but it no longer covers punctual machines that are short of CPU time, where migrations gain nothing |
 | `WorkerFailureTest.replaysOnlyShardsOfKilledWorker` | It failed at a load of 150, when a second worker missed the failure detector's timeout. Replays must now equal the takeovers from the killed worker and from those logged as silent, and must spare some shard. Checked separately from its author |
+
+## With tasks, tokens and the event method as the default
+
+Four rounds had 4 coordinators and 5 workers on 6 cores of a machine at a load average of 140 to 350. Each process had a network namespace, and ext4 on a
+disk that drops a random part of its unflushed sectors at a power loss. Beside the runs and forks, a user with a token of their own repeated sweeps of tasks.
+That client was killed at random, and its files were compared with those of a local sweep. From the second round, one epidemic had doses by stratum.
+
+| Build | Seed | Faults | Power losses among them | Requests | Runs | Ticks | Sweeps | Outcome |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 2f59ae6d | 2311 | 113 | 16 | 12,727 | 59 | 5,815 | 1 | No violation |
+| 57dfeaae | 3517 | 74 | 10 | 7,728 | 36 | 5,339 | 1 | No violation |
+| ead2bd2c | 8629 | 205 | 22 | 20,239 | 130 | 13,856 | 2 | No loss or wrong answer. **One download failed** |
+| 502f4037, after the renaming of packages | 9743 | 56 | 4 | 6,860 | 43 | 6,829 | 1 | No violation |
+
+**A coordinator answered with status 500 while it was stopping.** The response came about a second after SIGTERM, had no JSON body, and left no error in the log, so it was
+probably Jetty's. Clients do not retry that status, and `results` exited with status 1. Three restarts under 24 concurrent requests did not reproduce it, nor did three of 0.3.0. It is
+not fixed; see [the leads](leads.md#storage-and-coordinators). The last round does not answer it.
+
+In that round, one worker also found 268 damaged blobs after a power loss, and no result was affected. The likely cause is the check itself: 95 s earlier it had restored that disk from an older copy without
+an fsync, on a machine that keeps dirty pages for 600 s.
+
+Sweeps took 115 to 278 s under faults. In the first two rounds they competed with runs of an equal priority, and so got only idle CPU time; the later rounds put them above all runs.
+Faults lasted at most 24 s. These rounds had no jar, archive, heavy shard, full disk or added network delay.
+
+A round of `system-tests/independent-check` (ead2bd2c, seed 4723) has no verdict: after 30 faults, a copy of the build overwrote the native libraries of its running processes. By then its workers had
+scrubbed for 90 s without reaching the last corrupt history. At their rate, about 70 of 420 blobs in 40 s, they might have missed its timeout of 120 s.
+
+Scripts on real processes found no loss, wrong answer or hang:
+
+| Subject | Check |
+|---|---|
+| Upgrade from 0.3.0 | Finished and paused runs, forks of forks, an archive, results and sweep directories keep their digests. New forks keep `per_tick`, and a new run names `event`. An interrupted local run and a sweep start anew, as documented |
+| Lineages | 30 forks with their parents deleted, then the loss of all worker disks: results, exports, forks of early ticks, an archive and its restoration |
+| Continued sweeps | `covid`, `measles` and `realistic` in four steps equal one sweep. Resampled continuations are equal with and without a cluster |
+| Tasks | Stopped and killed task processes, a killed worker and coordinator, a stopped client, a drain, and the loss of all worker disks |
+| Tokens | Another user cannot pause, cancel, delete, reprioritize or archive a run, or change a sweep or its members |
+| `calibrate`, `hub.csv` | Four kills and changed data give the files of a fresh directory; three forms of one data file give one posterior; the hub's totals equal those computed with pandas |
+| Timed edges | Shuffled, spreadsheet and Parquet files give one digest. A run with three lost disks, its fork and a sweep equal the reference. Times such as `14:30` were refused, and are now read. `NA` in place of an empty label reorders parallel edges, which changes their random values |
+| Inputs by stratum | Doses and seeds equal their files in every stratum and day; seven invalid files are refused with their line |
+| Heavy shards | Three shards of 69 MB under pauses, kills and lost disks, with a deleted parent and damaged hard links to a snapshot |
+
+| Changed test | Verdict |
+|---|---|
+| `WorkerFailureTest.replaysOnlyShardsOfKilledWorker` | Had become weaker: it excused a second worker that was unavailable for any cause. Restored |
+| `BitFlipTest` | Slightly weaker. It repeats a flip whose executor was closed first, so a migration can hide a single missed detection that changes no result. The repeats were unbounded, and are now limited to three attempts |
+| `causeTakeover`, `waitForFirstPrimary` | As strict: a signal is repeated only if the events show that it missed |
+| `recomputesShardAfterLossOfAllItsMachines` | Up to three losses, but one must now cause a recomputation as well as a pause |
+| The dashboard's zoom and link tests | The same assertions, and the zoom test also requires a resize. They no longer cover a refresh during a pointer action |
+| `CheckpointResourcesTest.chargesFirstCheckpointsOfForkToBudget` | The same limit, on a disk without hard links. `ForkStartTest` covers the links |
+| `DurabilityOracle` | As strict: a linked snapshot counts only with its durable marker |
+| `longForkChainStaysDecodable` | Stricter: 100 ancestors, each checked after decoding. A second test keeps the limit of 25 for older lineages |
+| `StandbyWaitTest`, `VerificationTrackerTest`, `ReplicaNode`, `MiscalculatedSweepTest` | Follow changed signatures, and add cases |
+| The simulation's `Workload`, tests of stored runs, `CorruptionTest` | Keep their workloads by naming `per_tick`. `CorruptionTest` adds the event method |
+| `SweepCommandTest` | Its tests of runs pass `--separate-runs`, and tasks have their own |
+| `TraceTest`'s balancing | The same limits. Its first tick has no lateness, so that the new first placement leaves the balancer its former work |
+| `HeavyRecoveryTest`, which is new | Its default fell from 20 seeds to 8 |

@@ -5,6 +5,8 @@ Remove a lead when it becomes a [bug](bugs/README.md) or is ruled out.
 
 ## Storage and coordinators
 
+- A coordinator that is stopping after SIGTERM can answer with status 500 and no JSON body, which ends a client's command. [Seen once](independent-check.md#with-tasks-tokens-and-the-event-method-as-the-default).
+  `Endpoint.checkStatus` and the Python session could retry a 500 that lacks an error message.
 - `UpgradeCheck` reads only resident scenarios and snapshots, which is all that format versions up to 4 have. The next format version must make it read their blobs.
 - While the other coordinators' disks are full, the leader writes a run's manifests again every 30 s, and each copy stays for an hour.
 - The size estimates count one byte per character, so other scripts than Latin can exceed them threefold.
