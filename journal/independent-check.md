@@ -467,11 +467,11 @@ That client was killed at random, and its files were compared with those of a lo
 probably Jetty's. Clients do not retry that status, and `results` exited with status 1. Three restarts under 24 concurrent requests did not reproduce it, nor did three of 0.3.0. It is
 not fixed; see [the leads](leads.md#storage-and-coordinators). The last round does not answer it.
 
-In that round, one worker also found 268 damaged blobs after a power loss, and no result was affected. The likely cause is the check itself: 95 s earlier it had restored that disk from an older copy without
+With seed 8629, one worker also found 268 damaged blobs after a power loss, and no result was affected. The likely cause is the check itself: 95 s earlier it had restored that disk from an older copy without
 an fsync, on a machine that keeps dirty pages for 600 s.
 
-Sweeps took 115 to 278 s under faults. In the first two rounds they competed with runs of an equal priority, and so got only idle CPU time; the later rounds put them above all runs.
-Faults lasted at most 24 s. These rounds had no jar, archive, heavy shard, full disk or added network delay.
+Sweeps took 115 to 278 s under faults. In the first two rounds they competed with runs of an equal or higher priority, and so got only idle CPU time; the later rounds put them above all runs.
+Pauses and partitions lasted at most 24 s. These rounds had no jar, archive, heavy shard, full disk or added network delay.
 
 A round of `system-tests/independent-check` (ead2bd2c, seed 4723) has no verdict: after 30 faults, a copy of the build overwrote the native libraries of its running processes. By then its workers had
 scrubbed for 90 s without reaching the last corrupt history. At their rate, about 70 of 420 blobs in 40 s, they might have missed its timeout of 120 s.
