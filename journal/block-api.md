@@ -36,7 +36,7 @@ in the same unit.
 
 ## Result
 
-The goal was half of the CPU time of 0.2.0; [the result](../docs/engine.md#test-and-measure) is 0.75 for `endemic`. Shares of a
+The goal was half of the CPU time of 0.2.0; [the result](engine-regressions.md#release-030-against-its-predecessors) is 0.75 for `endemic`. Shares of a
 profile misled me: every phase shrank a little, so the shares barely changed. On an 8-core machine with 25 million people, an
 earlier build took 205 ms per tick, the release 230 and the prototype 120. Updates were the largest gap, about 60 ms against 23:
 an update passes through some 30 loops of 1 to 3 ns per row. Receiving and wake draws followed, with about 42 against 21.

@@ -2,7 +2,7 @@
 
 Four workloads missed their goals: a per-vertex jar took 1.10 of 0.2.0, an inactive closure 1.64 of `endemic`, and `dense` and
 `heavy` 1.12 and 1.11 of 0.1.0. **The jar is fixed, `dense` equals 0.1.0 within the noise, the closure still costs 1.23, and `heavy`
-is not improved.** [The table](../docs/engine.md#test-and-measure) has the figures of 7c7ed797.
+is not improved.** [The table](#release-030-against-its-predecessors) has the figures of 7c7ed797.
 
 ## Method
 
@@ -88,3 +88,29 @@ I guessed that a conditional store delays the loads after it, and selected pulle
 In the profile, matching local rows took 7.2 ms instead of 6.7, and the two scans of the signals on cut edges 15.9 instead of 3.4. In C, a
 store whose address depends on a load costs only 0.14 ns more than one whose address does not. `endemic` and `realistic` remain at about 0.8 of
 0.2.0, for the reasons in [edge-visits.md](edge-visits.md) and [pull-by-column.md](pull-by-column.md).
+
+## Release 0.3.0 against its predecessors
+
+From `benchmarks/engine-workloads` (`prepare DIRECTORY 12500000 47713`), with `per_tick`.
+Figures are the engine's CPU milliseconds per tick, as the median and range of three runs alternated with the releases, on 16
+threads of an otherwise idle 32-vCPU AMD EPYC virtual machine. All digests are equal. The figures include a verification of the
+checksums in every fourth tick, except in 0.1.0, which has none. Graphs have 12.5 million people in 64 shards unless stated.
+
+| Workload | CPU ms per tick | Release 0.2.0 | Ratio | Release 0.1.0 | Ratio |
+|---|--:|--:|--:|--:|--:|
+| `endemic` | 111 (107-114) | 134 (130-160) | 0.82 | | |
+| `endemic`, imported with random 63-bit ids | 163 (153-168) | 184 (180-198) | 0.88 | | |
+| `endemic` with the transition list | 248 (217-256) | 307 (299-315) | 0.81 | | |
+| `endemic` with a closure that is not active | 136 (127-141) | 308 (295-336) | 0.44 | | |
+| `endemic`, weighted | 264 (258-309) | 294 (274-321) | 0.90 | 430 (417-449) | 0.61 |
+| The same: ms per shard for a restore and its first tick | 15.7 (13.9-15.9) | 24.1 (18.9-25.4) | 0.65 | 18.3 (17.4-18.3) | 0.86 |
+| `realistic` | 376 (314-391) | 482 (456-520) | 0.78 | | |
+| `covid`, ticks 101 to 670 | 467 (416-502) | 616 (496-636) | 0.76 | | |
+| A jar with a draw per edge and three sums | 934 (829-1,035) | 1,007 (970-1,104) | 0.93 | | |
+| `dense`, ticks 9 to 20 | 1,825 (1,767-2,337) | 1,978 (1,918-2,143) | 0.92 | 2,076 (1,773-2,178) | 0.88 |
+| `heavy` | 198 (153-198) | 214 (191-220) | 0.92 | 156 (139-177) | 1.27 |
+| `hub`, 6 million people | 72 (72-87) | 77 (75-80) | 0.93 | | |
+| The same, uncombined | 218 (218-263) | 216 (208-247) | 1.01 | 264 (248-275) | 0.83 |
+| `wavefront`, with its first seed only | 10.4 (10.0-12.8) | 10.8 (10.5-11.8) | 0.96 | 10.0 (9.8-10.5) | 1.04 |
+| `endemic`, 1 million people in 16 shards | 10.4 (10.2-11.2) | 12.4 (12.3-12.7) | 0.84 | | |
+| The same in 256 shards | 23.1 (22.4-25.5) | 22.3 (22.0-22.6) | 1.04 | 24.4 (23.3-26.1) | 0.94 |

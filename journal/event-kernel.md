@@ -70,6 +70,13 @@ That machine had only AVX2, where a 64-bit mix costs 2.5 times as much as with A
 
 The first tick after a restore took 22 to 25 ms per shard there, against 4 to 5. After twelve restores on the Xeon it took 3.6 ms, so the cause is probably code that a packed shard had not compiled.
 
+[A whole local cluster](../docs/engine.md#test-and-measure) misses its targets too: `endemic` 0.64 against 0.33, `realistic` 0.80 against 0.28, `covid` 0.91 against 0.45, and the outbreak 1.38 where it should be no slower. Its
+peak memory is 1.5 times that of 0.3.0. Those runs had 12.5 million people; at 50 million, two runs of 0.3.0 exceeded the benchmark's timeout, and the attempt was not repeated. On real machines the main job's ratio is 0.65.
+Reserves probably explain the memory and a third of the CPU time, but no run was made without them.
+
+`covid` takes 2,500 ms there, where three executions by the engine alone would take about 700, and 0.3.0 has the same excess. The suspect is the check of the state and the graph copy that precedes
+each term of a selection. It has not been profiled.
+
 ## What remains
 
 Of 1.89: changes and digest 0.40, the graph 0.39, the sampler 0.30, the calendar 0.22, the scan 0.17, verification 0.13, batches 0.11, the rest 0.17. About 0.7 of it is cache
