@@ -21,6 +21,8 @@ After 0.3.0:
 
 Commit eb229cbc with [the rule for late machines](late-machines.md). 50 million people, 256 shards, 20,000 ticks, scenario seed 270110 and graph seed 51127, on new processes on 32 workers and 4
 coordinators of 2 cores (AMD EPYC). Prevalence was 5.6%, `verified_tick` 20,000 and the last digest `eed2bf1801c28ab7`. One run, with the trace on.
+The rows of ticks 0 to 9,900 equal the reference engine's, which took two hours for them on the spare time of a shared machine; **the later ones were not compared**. The whole `ticks.csv` has the
+SHA-256 `2f05e5f7004fabf5aadc3b6b24ad3e8e35fe187d561d2236866a6be78bf5449f`, so a reference run with these seeds can complete the check.
 
 **The faults.** 42 pauses; the limit of four at a time skipped 24. The coordinator was killed at tick 7,500. The three power losses and the partition came 6 to 12 s after their
 ticks, and hit 4 to 18 primaries each. A machine without power was also cut off, so it was silent.
